@@ -30,7 +30,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
     static final int BACKGROUND_IO_BYTES = 256 << 10;
 
     private static final long MIB = 1 << 20;
-    private static final int WRITE_BUFFER_COUNT = 4;
+
+    /** One is filled while one is flushed. Each can hold a whole write buffer, and together they must fit in the cache. */
+    private static final int MEMTABLE_COUNT = 2;
 
     /** Never reached: only the caller starts flushes, because only it knows where the contents are consistent. */
     private static final long AUTOMATIC_FLUSH_BYTES = 8192 * MIB;
@@ -89,7 +91,7 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
                     .setWriteBufferManager(memtableAccounting)
                     .setWriteBufferSize(AUTOMATIC_FLUSH_BYTES)
                     .setArenaBlockSize(MIB)
-                    .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
+                    .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                     // SpaceGovernor enables them once it has measured the free space.
                     .setDisableAutoCompactions(true)
                     .setAvoidFlushDuringShutdown(true)
