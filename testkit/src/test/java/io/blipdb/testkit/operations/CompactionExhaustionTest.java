@@ -15,7 +15,6 @@ import io.blipdb.storage.rocks.RocksSettings;
 import io.blipdb.storage.rocks.RocksStore;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,9 +99,12 @@ class CompactionExhaustionTest {
         store.flushSortedBatches(List.of(rows), new RecoveryPoint(seqno, new byte[0]), pacer);
     }
 
-    private static List<Path> listFiles(Path directory, String suffix) throws IOException {
-        try (Stream<Path> files = Files.walk(directory)) {
-            return files.filter(file -> file.toString().endsWith(suffix)).toList();
-        }
+    /** Reads only names, because a compaction may delete a file before its attributes are read. */
+    private static List<Path> listFiles(Path directory, String suffix) {
+        return Directories.listEntries(directory).stream()
+                .filter(entry -> entry.getFileName().toString().startsWith("generation-"))
+                .flatMap(generation -> Directories.listEntries(generation).stream())
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
     }
 }
