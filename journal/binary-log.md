@@ -73,3 +73,11 @@ at a load average of 30 it took 0.9 s and 0.2 s.
 A round took the whole backlog and stopped counting it, so the apply thread queued a second one. The round also retained about 200 bytes for each written key, and its row images. The limit was therefore exceeded
 at least twofold, which `ChangeCaptureTest` shows. A round cannot end without a snapshot at that commit, so the apply thread now queues one after each 64th of the limit. Charging each commit its worst case instead would have
 left a backlog of 0.2 s at peak load.
+
+## Reading while encoding
+
+In steady state the capture took 16 µs a transaction on one node, of which 6.4 were serial. In a catch-up it alternated with its readers in groups of 128, and a node applied 240,000 transactions in 6.2 and 7.7 s,
+against 3.1 and 3.5 s with the log off. The readers now run ahead within a round, and stop at each change of the catalog.
+
+**Its gain is not shown.** On the same four cores, shared with the two donors, it took 7.5 and 6.8 s; CPU time binds there. With eight cores each and about 25,000 transactions a second, a node was current within 3.5, 3.8 and 8.0 s
+of the end of an 8 s pause. Those are upper bounds: the poll read the lagging node first and so overstated its lag, which also spoiled the comparison with the earlier build.

@@ -39,7 +39,10 @@ and end the merges within level 0, which took 14% of compaction.
 | Native memory behind a shared `Arena` | Chosen. Closing it makes the JVM fail each reader, which repeats its step. A missed case is an error. |
 
 The memory comes from RocksDB's share, whose memtables now borrow from the block cache instead of having 512 MiB that were seldom used. The costs: a block cache of 1.1 GiB for 1.5, and up to three times
-as much log to replay after a crash. Neither was timed.
+as much log to replay after a crash. The first was not timed. A node that was killed at 14,000 transactions a second
+was ready after 4.8 and 5.6 s, against 2.5 to 2.9 s for an empty one.
+
+A bulk load and an on-sale beside transactions of 8 s sent every drain through a memtable. The process then reached 6.0 GB, with four memtables or two, at which the node trims malloc's free pages.
 
 `MemorySegment.copy` to or from an array calls `Array.getLength`, which is a call into the JVM when uncommon traps are off, so the chunks are `ByteBuffer`s. That alone did not make up the loss. A checked access has
 four of ZGC's load barriers, so fewer misses overlap.
