@@ -94,6 +94,30 @@ Moving slow plans to workers was rejected on paper. A busy node has one slot, so
 Twenty clients whose query applied a regular expression to 900 rows held the loops for 0.4 s at a time, and for 138 s in all. Counting the work of each function would miss the next one, and long
 conditions, so `WorkTimer` charges CPU time. The ratio was then 3.9 on one-core nodes, all from the first second. Time affects only where and when a statement runs, and not the retries that it gets.
 
+## Evicted plans
+
+Three copies of the onset test ran at once on a quiet machine, with three two-core nodes each at 1,500 a second, and baselines of 22 to 32 ms. None had an election.
+
+| | Slow readers | Again | Reports | Lookups |
+|---|---|---|---|---|
+| Before both sections above | 5.0, 4.8, 7.6 | 2.5, 8.9, 4.0 | 2.2, 2.9, 5.5 | 10.5, 3.0, 2.5 |
+| After | 1.8, 1.4, 2.1 | 2.0, 1.2, 1.7 | 1.7, 1.4, 2.2 | **22.9, 12.9, 6.3** |
+
+The guess was that the refresh of an expired plan now waited for a slot, which it did, but exempting it changed little. A log of slow workers showed the on-sale's statements *without* a plan. Templates serve
+the frequent plans, so the cache saw no use of them and evicted them for the lookups' plans of megabytes. Every session then queued behind the burst.
+
+| Worst second's p99 in four bursts on one two-core node, ms | |
+|---|---|
+| Only an unknown plan needs a slot | 150, 1,527, 1,431, 42 |
+| A long text is cached only the second time | 129, 29, 20, 22 |
+
+Templates also report a use every 100 ms, against a lasting flood of short unique texts. That was not timed by itself. Putting an evicted plan back was rejected, since it need not end when all plans are in use.
+
+A plan used to lose its slow mark with one fast execution, so lookups of 60 keys, which are near the threshold, gave 18 and 34. With a score and 0.15 ms instead of 0.2 they gave 8 and 9, with a larger cache.
+
+The final code had 4.3 for a first burst of lookups on the three one-core nodes, 1.9 for a second, 1.4 for slow readers and 1.7 for reports. **The first burst of lookups misses the target of 3**: the planner is still
+interpreted, and does not yield within a statement. The flood of new shapes had 17 and then 5, for the same reason.
+
 ## Other cases
 
 Ratios on the three one-core nodes, one run each, with no election: `INSERT ... SELECT` of 400,000 rows 1.4, updating their keys 1.1, deleting them 1.0, adding an index 1.1, nine rows of 16 MB 2.2,
@@ -107,4 +131,5 @@ connections: a loop closes all ready sockets before its next poll.
 Saturated nodes still cause failovers, which cost a replay each: about 1,600 in 110 s among 4,500 connections on five two-core nodes, and 8,500 on three cold one-core nodes. An event loop
 answers a ping only between two batches, so the router cannot tell a long batch from a pause. A sign of life from within the batch would allow a longer timeout for a node that is only busy.
 
-A bulk load on cold one-core nodes still caused up to two elections, and none in three runs on two or four cores. The group thread then waits 30 to 50 ms for its core.
+A bulk load of 250 MB on cold one-core nodes caused one election in five runs with the yield, and none in three without it. Earlier runs on two or four cores had none. About six threads are then runnable, the compiler with the
+largest share, and a safepoint takes up to 120 ms because each running thread must get the core first. A low priority for the compiler was not adopted, since a saturated node would then never become fast.
