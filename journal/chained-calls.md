@@ -33,6 +33,9 @@ With 160 connections on five nodes B is 32, which gives 5,800 for H = R and 9,90
 The last row made 14,582 with 300 connections. On five nodes, which left four cores no slack, the direct message gained nothing (4,600 to 5,000 with 160 connections, against 4,300 to 5,000) and failed 4,000 writesets.
 A sequencer that has been waiting for a core reads its connections in any order, and then puts the successor first. That design is the commit "Start a chain on the values of the one before it".
 
+Five nodes have not been measured on cores of their own. On the four, under a load average above 100, the final design made 2,379 to 3,061 with 160 connections.
+In the first minute of those cold nodes, with 500 connections, it made 135 and 296, and calls took up to 10.6 s. The cause was not examined.
+
 ## What the tests found
 
 - **A wait of 50 s, with no error.** A call that held an implicit lock joined a chain, whose request then waited for that lock. The lock table does not see a member's wait, so it found no cycle, and the repetition after 1205 succeeded.
