@@ -57,6 +57,30 @@ insert waited from 3,000/s on: each node's reservation skipped the small range o
 
 A step of N uses between 1 and N ids for a row; Galera was not run.
 
+## Twenty-five nodes
+
+With [20 replicas](replicas.md#twenty-replicas-on-their-own-machines), writes stalled cluster-wide every few seconds. Reservations queue for the counter's lock, and `SequenceLoadTest` shows the stall once
+each holds it for 100 ms and the nodes' loads differ. With equal loads it does not. Two causes feed each other:
+
+- Ids advance at the busiest node's rate times the number of owners, but the range was limited to 131,072, which then lasts less than the queue. The limit is now for each owner.
+- A request describes the statements that waited when it was made, usually one. Another node has long since reserved for it, yet it took exclusive values, and cut the range to a quarter. Such a request now only renews its owner.
+
+Inserts that waited in the second half of 40 s at 14,000/s, in three seeds. The busiest of 25 nodes has 20% or 34% of the load.
+
+| Change | 25 nodes, 20% | 25 nodes, 34% | 69 nodes, 12% |
+|---|---|---|---|
+| None | 34, 25, 29% | 31, 29, 46% | 19, 49, 62% |
+| The limit for each owner alone | 16, 0, 0% | 34, 0, 0% | 19, 35, 48% |
+| Ignoring served requests alone | 46, 34, 46% | 32, 25, 31% | 3, 0, 0% |
+| Both (chosen) | 0, 0, 0% | 0, 0, 0% | 6, 0, 0% |
+| Both, and no cut when a node joins | 0, 0, 0% | 0, 0, 0% | 0, 5, 4% |
+
+Both also take the ids for a row from 11 to 28 down to 7 to 10, with 25 nodes. At first a request counted as served if one value was left. With a `SMALLINT`, one node then always came too late, and a statement waited 29 s instead of 0.1.
+It now needs a margin that grows with its waiting statements. One case got worse: a `MEDIUMINT` on 25 nodes at 10,000/s and 10 ms commits has 71% waiting instead of 46%, with half the ids for a row.
+
+The queue itself remains. When all nodes first insert at once, the slowest statement waits two commits for each node: 5 s with 25 and 14 s with 69, at 100 ms.
+A reservation that every node computes when it applies the request would need no lock. It changes the log's format, and was not built.
+
 ## Release 0.1.0: a block for each node
 
 Only the last was built.

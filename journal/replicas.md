@@ -75,6 +75,50 @@ Three members shared two to four cores of a busy machine, so these show only tha
 
 The proxy ends each TCP connection, so it does not show the limit of the send buffer. With Linux's default of 4 MB that is at most 50 MB/s at 80 ms; raise `net.ipv4.tcp_wmem` and `tcp_rmem` for more.
 
+## Twenty replicas on their own machines
+
+One run of d4fdd253: 5 members, 20 replicas and 20 clients with routers, 8 cores each, on hosts that stole up to 3.5. The on-sale ran in a closed loop with 40,000 connections and 33 reads for a write.
+The replicas were paused from 95 to 103 s; half were killed at 140 s and the rest at 190 s. No request failed and there was no election, but **replicas lowered the capacity**.
+
+| Replicas | 20 | 10 | 0 |
+|---|--:|--:|--:|
+| Reads/s | 480,000 | 600,000 | 690,000 |
+| Writes/s | 14,000 | 18,500 | 21,000 |
+| Write p99, s | 1.9 | | 0.35 |
+| Statement restarts/s | 8,350 | 9,460 | 67 |
+| Routers' failover moves/s | 2,330 | 730 | 56 |
+| Routers' latency to a member / a replica, median ms | 55 / 81 | 48 / 72 | 42 |
+| Barrier rounds/s of a member / a replica | 390 to 500 / 35 to 52 | 450 to 580 / 47 to 57 | 490 to 680 |
+
+### Writes stalled for a second, every few seconds
+
+The cause is the [queue of `AUTO_INCREMENT` reservations](auto-increment.md#twenty-five-nodes). Waiting for one restarts a statement, and there were 0.58 restarts for a commit against 0.003. The insert into the only table
+with generated ids was 61% of the logged slow statements. Row lock waits were 130/s against 55, too few to stop all clients, and the stalls ceased while the replicas were paused.
+The simulation reproduces it, with an assumed 100 ms for a reservation (a lock took 35 ms and a commit 38), and no longer does after the fix. The fix has not run on such a cluster.
+
+Locking reads of seats were another 36% of the slow statements. A guess: they waited for transactions that were stalled in that insert, or whose sessions had failed over.
+
+### A replica served 10,000 statements a second, with 3.4 cores idle
+
+The stage timers were captured only on the members, so this rests on the counters. In a closed loop a node serves its sessions divided by their latency, and the routers give sessions by the inverse fourth power of the latency.
+At 81 ms against 55 that is 0.23 of a member's sessions; a replica had 0.19. So a replica was not saturated, but slow even when nearly idle.
+
+| Cause | Evidence |
+|---|---|
+| A replica's round contains a member's, and two more messages through that member's busy threads | A member's queue, round and commit took 20 ms. Two rounds in flight at 47 a second make a replica's about 43 ms. |
+| A replica had at most two rounds in flight, so a read first waited for one to end | 47 rounds a second against a member's 470. That wait is at least 10 ms on average, against the member's measured 1.5. |
+| Balancing by latency keeps the members busy, and their load is part of every replica's latency | Follows from the first row: no load makes a replica's barrier faster than its upstream's. That relieving the members would raise the total is a guess. |
+| Routers took slow replicas for failed ones | The failover moves above, without any fault. Each costs a replay. Stolen cores or the two rounds may be the trigger; not shown. |
+| Every replica applies every write | It used 1.6 to 2.7 cores, even for 1,700 statements a second. This bounds the gain, but did not bind here. |
+
+The design that should fix it, none of it measured:
+
+1. Let a replica start a round at each tick, as members do.
+2. Balance by the part of the latency that a node's own load causes, without the barrier's round, which the node would report. Members then shed reads until their threads answer promptly.
+3. Judge a replica's barrier against those of other replicas, not against the fastest member's.
+
+Until then, a pool of replicas with its own port takes reads off the members by construction. That was not run at this size either.
+
 ## What the tests found
 
 - A learner has no reports from other learners, and took them for replicas at seqno 0, so it kept its whole log. The test of a full copy noticed, because the joiner needed none.

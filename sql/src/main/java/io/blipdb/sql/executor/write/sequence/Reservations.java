@@ -27,7 +27,9 @@ public record Reservations(
     private static final long MIN_LOOKAHEAD = 16;
     private static final long MIN_LOOKAHEAD_CYCLE_COUNT = 2;
     private static final long CYCLES_PER_WAITING_STATEMENT = 8;
-    private static final long MAX_LOOKAHEAD = 1 << 17;
+
+    /** Each owner adds a chunk to a cycle, so a range must grow with the owners to last equally long. */
+    private static final long MAX_LOOKAHEAD_PER_OWNER = 1 << 17;
 
     /** The lookahead is lost when a node restarts, so it may be at most this fraction of the column's range. */
     private static final long MIN_LOOKAHEADS_PER_COLUMN_RANGE = 4096;
@@ -54,7 +56,11 @@ public record Reservations(
      * @param maxValue the maximum of the column
      */
     public record Request(
-            long token, long minimum, int statementCount, long valueCount, long chunkSize, long maxValue) {}
+            long token, long minimum, int statementCount, long valueCount, long chunkSize, long maxValue) {
+        Request withoutStatements() {
+            return new Request(token, minimum, 0, 0, chunkSize, maxValue);
+        }
+    }
 
     /** Returns the lowest {@code valueCount} consecutive values of {@code token} from {@code minimum} on, or null. */
     @Nullable
@@ -79,6 +85,9 @@ public record Reservations(
      * @param counter the table's counter, which is above {@link #end} if DDL or a node of release 0.1.0 has raised it
      */
     public Reservations reserve(Request request, long counter, int memberId, IntPredicate isMemberInView) {
+        if (canServeStatements(request)) {
+            return reserve(request.withoutStatements(), counter, memberId, isMemberInView);
+        }
         boolean isExtended = request.valueCount() > 0 || isRunningLow(request.minimum());
         if (!isExtended && !needsRenewal(request.token())) {
             return this;
@@ -100,7 +109,10 @@ public record Reservations(
         boolean isConsumed = !skipsValues && UnsignedLongs.compare(request.minimum(), end) <= 0;
         long chunkSize = newOwners.stream().mapToLong(Owner::chunkSize).max().orElseThrow();
         long newLookahead = limitLookahead(
-                isConsumed ? lookahead * 2 : lookahead / 4,
+                Math.clamp(
+                        isConsumed ? lookahead * 2 : lookahead / 4,
+                        MIN_LOOKAHEAD,
+                        MAX_LOOKAHEAD_PER_OWNER * newOwners.size()),
                 chunkSize * newOwners.size(),
                 request.statementCount(),
                 request.maxValue());
@@ -111,6 +123,23 @@ public record Reservations(
                         shared, chunkSize, newOwners.stream().map(Owner::token).toList()));
         return new Reservations(
                 version + 1, generation + (isConsumed ? 1 : 0), shared.end(), newLookahead, newOwners, newRanges);
+    }
+
+    /**
+     * Returns whether another node has reserved for the statements of {@code request} while it waited for the counter's
+     * lock. The margin grows with the waiting statements, so a node that keeps missing short ranges gets exclusive values.
+     */
+    private boolean canServeStatements(Request request) {
+        if (request.valueCount() == 0) {
+            return false;
+        }
+        long margin = CYCLES_PER_WAITING_STATEMENT * request.valueCount() * owners.size();
+        long meanValueCount = Math.ceilDiv(request.valueCount(), request.statementCount());
+        return findValues(
+                        request.token(),
+                        ValueBlock.ofSize(request.minimum(), margin).end(),
+                        meanValueCount)
+                != null;
     }
 
     private boolean isRunningLow(long minimum) {
@@ -147,9 +176,8 @@ public record Reservations(
     private static long limitLookahead(long proposed, long cycleSize, long waitingCount, long maxValue) {
         long demand =
                 Math.max(MIN_LOOKAHEAD_CYCLE_COUNT, CYCLES_PER_WAITING_STATEMENT * (waitingCount - 1)) * cycleSize;
-        long limited = Math.min(
-                Math.max(Math.clamp(proposed, MIN_LOOKAHEAD, MAX_LOOKAHEAD), demand),
-                Long.divideUnsigned(maxValue, MIN_LOOKAHEADS_PER_COLUMN_RANGE));
+        long limited =
+                Math.min(Math.max(proposed, demand), Long.divideUnsigned(maxValue, MIN_LOOKAHEADS_PER_COLUMN_RANGE));
         return limited < cycleSize ? 0 : limited;
     }
 

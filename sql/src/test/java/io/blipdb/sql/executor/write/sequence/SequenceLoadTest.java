@@ -14,13 +14,12 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Simulates the sequences of a cluster in which commits take time, and reservations queue for the counter's lock. */
 class SequenceLoadTest {
-    private static final long COMMIT_MICROS = 10_000;
-    private static final int STATEMENT_COUNT = 100_000;
     private static final Transaction UNUSED_TRANSACTION = Reflection.newProxy(Transaction.class, (_, method, _) -> {
         throw new UnsupportedOperationException(method.getName());
     });
@@ -31,6 +30,10 @@ class SequenceLoadTest {
             new PriorityQueue<>(Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::order));
     private final RangeSet<Long> generatedIds = TreeRangeSet.create();
     private Reservations reservations = Reservations.EMPTY;
+    private long commitMicros = 10_000;
+    private int statementCount = 100_000;
+    private long maxValue = Long.MAX_VALUE;
+    private long longestWaitMicros;
     private long eventCount;
     private long nowMicros;
     private long counterUnlockMicros;
@@ -49,7 +52,7 @@ class SequenceLoadTest {
         @Override
         public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
             var result = new CompletableFuture<Reservations>();
-            counterUnlockMicros = Math.max(counterUnlockMicros, nowMicros) + COMMIT_MICROS;
+            counterUnlockMicros = Math.max(counterUnlockMicros, nowMicros) + commitMicros;
             scheduleEvent(counterUnlockMicros, () -> {
                 reservations = reservations.reserve(request, Math.max(1, reservations.end()), memberId, _ -> true);
                 result.complete(reservations);
@@ -86,19 +89,54 @@ class SequenceLoadTest {
     })
     void statementsSeldomWaitAndIdsLastAboutAsLongAsWithInterleaving(
             int nodeCount, int statementsPerSecond, int skew, int maxRowCount, int statementsPerBulkInsert) {
+        assertStatementsSeldomWait(nodeCount, statementsPerSecond, skew, maxRowCount, statementsPerBulkInsert);
+    }
+
+    /** Under overload a reservation holds the counter's lock for 100 ms, so one from each of 25 nodes takes 2.5 s. */
+    @ParameterizedTest
+    @CsvSource({"15, 18000, 2", "25, 14000, 1", "25, 14000, 2", "25, 14000, 3"})
+    void statementsSeldomWaitWithManyNodesAndSlowCommits(int nodeCount, int statementsPerSecond, int skew) {
+        commitMicros = 100_000;
+        statementCount = 40 * statementsPerSecond;
+
+        assertStatementsSeldomWait(nodeCount, statementsPerSecond, skew, 1, 0);
+    }
+
+    /** A SMALLINT UNSIGNED keeps only 15 values ready, which the other nodes use before a reservation returns. */
+    @Test
+    void noNodeStarvesWhenColumnLimitsLookahead() {
+        int nodeCount = 5;
+        maxValue = 65_535;
+        statementCount = 20_000;
+
+        runStatements(nodeCount, 3000, 3, 1, 0);
+
+        assertThat(longestWaitMicros).isLessThan(4 * nodeCount * commitMicros);
+    }
+
+    private void assertStatementsSeldomWait(
+            int nodeCount, int statementsPerSecond, int skew, int maxRowCount, int statementsPerBulkInsert) {
+        runStatements(nodeCount, statementsPerSecond, skew, maxRowCount, statementsPerBulkInsert);
+
+        assertThat(waitedCount).isLessThan(statementCount / 2 / 100);
+        assertThat(highestCommittedId).isLessThan(rowCount * nodeCount * 3 / 2);
+    }
+
+    private void runStatements(
+            int nodeCount, int statementsPerSecond, int skew, int maxRowCount, int statementsPerBulkInsert) {
         Random random = new Random(1);
         List<AutoIncrementSequence> sequences = IntStream.range(0, nodeCount)
                 .mapToObj(memberId -> new AutoIncrementSequence(new DelayedSource(memberId)))
                 .toList();
         double arrivalMicros = 0;
-        for (int index = 1; index <= STATEMENT_COUNT; index++) {
+        for (int index = 1; index <= statementCount; index++) {
             arrivalMicros += random.nextExponential() * 1e6 / statementsPerSecond;
             var sequence = sequences.get((int) (Math.pow(random.nextDouble(), skew) * nodeCount));
             boolean isBulk = statementsPerBulkInsert > 0 && index % statementsPerBulkInsert == 0;
             var claim = new ValueClaim(sequence, isBulk ? 500 : 1 + random.nextInt(maxRowCount));
-            boolean isMeasured = index > STATEMENT_COUNT / 2;
+            boolean isMeasured = index > statementCount / 2;
             scheduleEvent((long) arrivalMicros, () -> {
-                boolean hasWaited = !executeInsert(claim, highestCommittedId);
+                boolean hasWaited = !executeInsert(claim, highestCommittedId, nowMicros);
                 waitedCount += hasWaited && isMeasured ? 1 : 0;
             });
         }
@@ -108,15 +146,13 @@ class SequenceLoadTest {
             event.action().run();
         }
 
-        assertThat(completedCount).isEqualTo(STATEMENT_COUNT);
-        assertThat(waitedCount).isLessThan(STATEMENT_COUNT / 2 / 100);
-        assertThat(highestCommittedId).isLessThan(rowCount * nodeCount * 3 / 2);
+        assertThat(completedCount).isEqualTo(statementCount);
     }
 
     /** Returns false if the statement has to wait. */
-    private boolean executeInsert(ValueClaim claim, long acknowledgedId) {
+    private boolean executeInsert(ValueClaim claim, long acknowledgedId, long startMicros) {
         try {
-            ValueBlock values = claim.sequence.allocateValues(claim, UNUSED_TRANSACTION, Long.MAX_VALUE);
+            ValueBlock values = claim.sequence.allocateValues(claim, UNUSED_TRANSACTION, maxValue);
             Range<Long> ids = Range.closedOpen(values.start(), values.end());
             assertThat(values.start()).isGreaterThan(acknowledgedId);
             assertThat(values.getSize()).isEqualTo(claim.valueCount);
@@ -124,13 +160,14 @@ class SequenceLoadTest {
             generatedIds.add(ids);
             rowCount += values.getSize();
             completedCount++;
+            longestWaitMicros = Math.max(longestWaitMicros, nowMicros - startMicros);
             scheduleEvent(
-                    nowMicros + COMMIT_MICROS,
+                    nowMicros + commitMicros,
                     () -> claim.sequence.recordStoredValue(UNUSED_TRANSACTION, values.end() - 1));
             return true;
         } catch (RestartStatementException restart) {
             var _ = restart.getReadyFuture()
-                    .thenRun(() -> scheduleEvent(nowMicros, () -> executeInsert(claim, acknowledgedId)));
+                    .thenRun(() -> scheduleEvent(nowMicros, () -> executeInsert(claim, acknowledgedId, startMicros)));
             return false;
         }
     }
