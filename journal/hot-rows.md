@@ -70,14 +70,16 @@ Only the first row isolates this change. On four cores that nodes, router and cl
 
 ### Buyers who read the counter afterwards
 
-With 1,200 buyers, `COUNTER_THEN_RELOAD` stopped for 4 to 20 s in two of two runs. Hundreds of them were granted deltas together, and each upgrade then searched all the others for a cycle. There were two causes:
+With 1,200 buyers, `COUNTER_THEN_RELOAD` stopped for 4 to 20 s in two of two runs. Hundreds of them were granted deltas together, and each upgrade then searched all the others for a cycle. There were three causes:
 
 | Cause | Change |
 |---|---|
 | Buyers who arrived after the fourth wait found the counter hot, before any had read it. | While the row is locked, they queue for it until a transaction of their node has ended. Alone, that did not end the stop. |
 | The first holder read the counter before it was contended, and so counted as not reading it. | The transaction remembers that read until its end. |
+| A waiter that left the queue, as in a move, counted as not reading it. | Only a transaction that commits or holds the row counts. |
 
-Three openings on four shared cores then had no second without sales. The upgrade of many deltas is still quadratic, so a sale that only later begins to read its counter can still stall. That was not measured.
+After the first two changes, three openings of 1,200 buyers on four shared cores had no second without sales, but one of two with 2,500 still stopped. The third cause was then shown in the simulator, and its fix
+was not confirmed on real nodes. The figures of the preceding section precede all three changes. The upgrade of many deltas is still quadratic, so a sale that only later begins to read its counter can still stall. That was not measured.
 
 ## Result
 

@@ -5,6 +5,9 @@ import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.lock.ContentionTracker;
+import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockOwner;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -87,8 +90,21 @@ final class CounterQueue {
         }
     }
 
-    /** Follows the transaction's last statement, or its read of the counter. */
-    void recordUse() {
+    /** Follows the transaction's last statement. One that leaves the queue or its node has shown nothing. */
+    void recordEnd(boolean hasWriteset) {
+        LockOwner owner = data.getSettings().getLockOwner();
+        if (counterKey != null
+                && (hasWriteset
+                        || (!owner.isMoving()
+                                && data.getServices()
+                                        .locks()
+                                        .getTable()
+                                        .holdsLock(owner, Lock.ofKey(counterKey, RowLockMode.INCREMENT))))) {
+            recordUse();
+        }
+    }
+
+    private void recordUse() {
         if (counterKey == null || !contention.isContended(counterKey)) {
             return;
         }

@@ -489,7 +489,7 @@ final class TransactionData {
                     getPolicy().isReplay() || (lastAdvance != null && lastAdvance.isCompletedExceptionally()));
         }
         if (reservations != null && !getPolicy().isReplay()) {
-            reservations.getQueue().recordUse();
+            reservations.getQueue().recordEnd(table == null);
         }
         services.memoryBudget().releaseReservation(reservedBytes);
         reservedBytes = 0;

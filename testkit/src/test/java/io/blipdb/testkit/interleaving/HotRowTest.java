@@ -137,6 +137,12 @@ class HotRowTest {
             sales.add(runStatements(buyer, statements, 0, 1));
             cluster.runUntil(() -> false, Duration.ofMillis(1));
         }
+        // A waiter that leaves, as in a move, shows nothing about the buyers.
+        SimulatedConnection leaver = cluster.openConnection(2);
+        cluster.executeStatement(leaver, "BEGIN");
+        var _ = cluster.startStatement(leaver, DECREMENT);
+        leaver.disconnect();
+        cluster.runUntil(() -> false, RELEASE_TIME);
 
         cluster.executeStatement(other, "COMMIT");
         cluster.runUntil(() -> false, RELEASE_TIME);
