@@ -239,7 +239,10 @@ public final class PlanCache {
             }
             return storePlan(key, planFactory.get(), request);
         } catch (WouldBlockException blocked) {
-            throw plans.asMap().containsKey(key) ? blocked : new UnknownPlanException();
+            // A statement that only waits for the planning of another needs no admission either.
+            throw plans.asMap().containsKey(key) || planningLocks.containsKey(key)
+                    ? blocked
+                    : new UnknownPlanException();
         }
     }
 
