@@ -209,7 +209,9 @@ public final class Session implements SessionSummary, AutoCloseable {
     public void reset(Runnable resultHandler) {
         String database = state.getDatabase();
         Collation databaseCollation = state.getVariables().getCollation(SystemVariable.COLLATION_DATABASE);
+        long foundRowCount = state.getFoundRowCount();
         resetState(database == null ? null : new Database(database, databaseCollation));
+        state.setFoundRowCount(foundRowCount);
         runAfterLockRelease(resetLockRelease, resultHandler);
     }
 

@@ -60,6 +60,8 @@ final class StatementAttempt implements ResultSink {
 
     private int columnCount;
     private long sentRowCount;
+    /** Counts the calls of {@link #addRow}, also in a replay, which sends no rows. */
+    private long producedRowCount;
     private UpdateResult updateResult = UpdateResult.EMPTY;
     private @Nullable Savepoint savepoint;
 
@@ -330,6 +332,11 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
+    /** Returns whether the statement itself was denied with {@code error}, and no stored program that it had started. */
+    boolean isDeniedBeforeExecution(SqlException error) {
+        return Failures.isAccessDenied(error) && context.findPrograms() == null;
+    }
+
     /** Returns whether the execution has needed its snapshot for no row. */
     boolean hasReadOnlyMetadata() {
         CallResult call = context.findCallResult();
@@ -344,6 +351,7 @@ final class StatementAttempt implements ResultSink {
 
     @Override
     public void addRow(@Nullable Object[] values) {
+        producedRowCount++;
         if (rowDigest != null && session.getRecorder().findRecord() != null) {
             rowDigest.addRow(values, columnCount);
         }
@@ -389,6 +397,7 @@ final class StatementAttempt implements ResultSink {
         state.getDiagnostics().clear();
         updateResult = UpdateResult.EMPTY;
         sentRowCount = 0;
+        producedRowCount = 0;
         StatementTrace originalTrace = request.findOriginalTrace();
         if (originalTrace != null && originalTrace.transientError() != null) {
             throw originalTrace.transientError();
@@ -398,6 +407,12 @@ final class StatementAttempt implements ResultSink {
                 startResultSet(request.getResultDescription());
             }
             context.executePlan(plan, request.getParameters(), transaction, this);
+            if (plan.syntax() instanceof ShowStatement show && show.setsFoundRows()) {
+                state.setFoundRowCount(producedRowCount);
+            } else if (plan.syntax() instanceof SchemaStatement) {
+                // Unlike INSERT ... SELECT, CREATE TABLE ... SELECT leaves FOUND_ROWS() unchanged in MySQL.
+                state.setFoundRowCount(initialFoundRowCount);
+            }
             if (rowDigest != null) {
                 resultSetDigest = rowDigest.finish();
             }

@@ -2,6 +2,7 @@ package io.blipdb.testkit.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -121,6 +122,12 @@ class AlterTableComparisonTest {
                 CREATE %s t (n INT, m INT);
                 INSERT INTO t VALUES (1, 1), (NULL, 2);
                 ALTER TABLE t %s""".formatted(kind, action));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "null_in_requested_copy_gets_other_error", message = "MySQL: error 1265, BlipDB: error 1138")
+    void nullInARequestedCopyGivesTheErrorOfMySql() throws Exception {
+        nullInANotNullColumnGivesTheErrorOfMySql("TABLE", "MODIFY n INT NOT NULL, ALGORITHM = COPY");
     }
 
     @Test

@@ -70,6 +70,14 @@ class SessionKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(
+            issue = "transaction_characteristics_differences",
+            message = "MySQL: error 1568.*BlipDB: 0 affected")
+    void temporaryTableStartsATransactionWithoutAutocommit() throws Exception {
+        servers.assertSameResult("SET autocommit = 0; CREATE TEMPORARY TABLE seat (id INT); SET TRANSACTION READ ONLY");
+    }
+
+    @Test
     @ExpectedFailure(issue = "empty_name_gets_other_error", message = "MySQL: error 1103.*BlipDB: error 1146")
     void emptyTableNameInAQueryIsInvalid() throws Exception {
         servers.assertSameResult("SELECT * FROM ``");

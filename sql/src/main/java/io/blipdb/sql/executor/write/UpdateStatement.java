@@ -49,6 +49,7 @@ public record UpdateStatement(
     }
 
     static void reportCounts(long matchedCount, long changedCount, StatementContext context, ResultSink sink) {
+        context.setFoundRows(matchedCount);
         sink.setUpdateResult(
                 changedCount,
                 matchedCount,

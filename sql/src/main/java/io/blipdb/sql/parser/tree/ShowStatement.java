@@ -48,6 +48,13 @@ public sealed interface ShowStatement extends Statement {
                 };
     }
 
+    /** Returns whether MySQL executes the statement as a SELECT, which sets FOUND_ROWS(). */
+    default boolean setsFoundRows() {
+        return isTransactional()
+                || (this instanceof ShowListing listing
+                        && (listing.kind() == ListingKind.VARIABLES || listing.kind() == ListingKind.STATUS));
+    }
+
     /** A list of objects. Only COLUMNS and INDEXES have a {@code table}, and only VARIABLES and STATUS a scope. */
     record ShowListing(
             ListingKind kind,

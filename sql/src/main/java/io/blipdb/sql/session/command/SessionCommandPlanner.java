@@ -32,6 +32,7 @@ import io.blipdb.sql.parser.tree.SessionStatement.SetTransaction;
 import io.blipdb.sql.parser.tree.SessionStatement.SetVariables;
 import io.blipdb.sql.parser.tree.SessionStatement.UnlockTables;
 import io.blipdb.sql.parser.tree.SessionStatement.Use;
+import io.blipdb.sql.planner.QueryPlanner;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.type.SqlType;
@@ -73,7 +74,7 @@ public final class SessionCommandPlanner {
             // The session replaces EXECUTE with the statement that it names, unless EXECUTE itself is being prepared.
             case Execute _ -> throw new SqlException(ErrorCode.UNSUPPORTED_PS);
             case Do(Query query) -> {
-                ValueList values = ValueList.planQuery(query, planning);
+                ValueList values = new ValueList(QueryPlanner.planCountedQuery(query, planning));
                 yield new SessionCommand(values.getKind(), false, values::evaluate);
             }
         };

@@ -16,12 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The expressions of a session command, planned as a one-row SELECT so that they may contain subqueries. */
 public record ValueList(ExecutableStatement query) {
-    static ValueList planQuery(Query query, PlanningContext planning) {
-        return new ValueList(QueryPlanner.planQuery(query, planning));
-    }
-
     static ValueList planExpressions(List<ExpressionNode> expressions, PlanningContext planning) {
-        return planQuery(Query.ofValues(expressions), planning);
+        return new ValueList(QueryPlanner.planQuery(Query.ofValues(expressions), planning));
     }
 
     /** Returns a number or null unchanged, and any other value as text. */
