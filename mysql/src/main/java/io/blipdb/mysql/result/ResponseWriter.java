@@ -49,6 +49,7 @@ public final class ResponseWriter {
     private @Nullable ResultDescription unsentDescription;
 
     private boolean isWritingOutParameters;
+    private boolean isWritingProcedureResult;
     private int cursorStatus;
     private int rowsOffset;
     private int discardOffset;
@@ -148,10 +149,12 @@ public final class ResponseWriter {
             return;
         }
         isWritingOutParameters = resultSet.hasOutParameters();
+        isWritingProcedureResult = true;
         startResultSet(resultSet.description());
         resultSet.rows().forEach(this::writeRow);
         writeEndOfResult(true);
         isWritingOutParameters = false;
+        isWritingProcedureResult = false;
     }
 
     /** Makes the output so far permanent: {@link #discardResultSet} removes only what follows. */
@@ -256,8 +259,9 @@ public final class ResponseWriter {
         writer.endPacket();
     }
 
+    /** As in MySQL, the result sets of a procedure report no warnings; only its final OK packet does. */
     private void writeWarningCount() {
-        writer.writeInteger(Math.min(session.getConditionCount(), MAX_WARNING_COUNT), 2);
+        writer.writeInteger(isWritingProcedureResult ? 0 : Math.min(session.getConditionCount(), MAX_WARNING_COUNT), 2);
     }
 
     private int getStatusFlags(boolean hasMoreResults) {
