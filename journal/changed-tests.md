@@ -40,3 +40,29 @@ or follow a changed signature.
 | `EvictedSessionKillTest` (new) | `KILL` follows the eviction, which is the case of its bug. The assertion is the same. |
 | `NamedLockTakeoverTest` (new) | It is no longer an expected failure. |
 | `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. The reviewer wrote this change. |
+
+## Since 4b8e526b, for 0.4.0
+
+An independent review read the changes to existing tests, checkers and workloads up to "Match MySQL's FOUND_ROWS() and start no transaction when denied".
+It left out the benchmarks among the tests, and read only the assertions of `BalancingTest`, `PreviousValuesTest` and `ExecutionControlTest`.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `HotRowTest`, rounds of a sale | Weaker | `REPEATABLE READ` may take one more round. Tentative locks were removed, so the former limit cannot return. |
+| `SlowHostTest`, every host slow (new) | Other fault | Fixed pauses of 12 ms replace random ones, and all hosts pause together. No test has independent stalls on all hosts now. |
+| `ProgramComparisonTest`, seed 222 | Replaced | The expected failure became written cases, of which one expects error 1235 instead of MySQL's result. The generated writes (new) accept any number of refusals. |
+| `HotRowTest`, tentative locks | Replaced, as strict | Exclusion and final counts are still asserted, now in both orders and on all nodes. The `KILL QUERY` case awaits one more log entry before its `NOWAIT`. |
+| `DefinitionLockTest`, reset of `AUTO_INCREMENT` | Replaced, as strict | The eviction timeout is 10 s instead of 0.6 s, which had made its cut of 5 s an eviction. It has two more assertions. |
+| `ReadBarrierTest` | Replaced, as strict | A round still answers no read that arrives after its start. |
+| `StoredProgramTest`, function that writes | Corrected | It expects MySQL's rows. |
+| `ConsistentSnapshots` | As strict | Only the new chained statements that write are exempt. |
+| `ArchitectureTest` | As strict | The exempt `RotatingFiles` was outside the rule before, and syncs its files and directory. |
+| `AlertsAndDashboardTest`, `StatementRoundsTest`, `CompactionExhaustionTest`, `SpillFileTest`, `LockModelTest` | As strict | No expectation changed. |
+| `LockTableTest`, `BufferedStoreTest`, `DiskSpaceTest`, `ProgramConcurrencyTest`, `StatementBatchTest`, `MariaDbFollowerTest`, `SimulatedGrowthRollbackTest`, `RollingUpgradeTest` | Stricter | They add checks, or have lost a retry, a fixed wait or an expected failure. |
+
+`docs/guarantees.md` only gained a workload. Three changes of behavior were compared with the promises of 0.3.0:
+
+- **Lowering `AUTO_INCREMENT` weakens** "only those wait who need a row that its transactions have locked". It waits for a silent node that holds no lock. In return, an open insert there keeps its id.
+- **Error 1026 weakens** "`DROP` works on a full disk" for indexes, views, programs and accounts, since only tables and databases are exempt. It does not stop a quorum: other nodes run
+  the statement. But a router does not move the session there, and a stalled audit disk delays that node's DDL.
+- **Error 1235 for a write that its programs can observe** weakens nothing. It needs a stored function or trigger, which 0.3.0 did not have.

@@ -21,10 +21,11 @@ A second run of the buffers, with 2.6 GB, followed "Let a buffer's writer and dr
   session's conditions, whose exception Jackson can neither write nor read.
 - **A call that was recovered from its commit lacked its error** in `SHOW WARNINGS` and `@@error_count`. `RoutedProgramErrorTest` covers both.
 - **A view ignored `LOCK TABLES`** on a table that a temporary table of the reader hides.
+- **The result sets of a call reported its warning count at the time of sending**, which included the error after a recovered commit. MySQL reports 0. `ProcedureResultTest` covers it.
+- **`FOUND_ROWS()` differed** after `UPDATE`, `DO`, `SHOW`, `CREATE TABLE ... SELECT` and a reset. A failed query had only preserved that difference.
+- **A denied statement started a transaction** without `autocommit`. `SessionStatusComparisonTest` covers these two. Temporary DDL, a ping and an impossible `UPDATE` remain [known issues](../docs/known-issues.md).
 
 ## Seen, without a minimal test
 
 - Calls with a handler for `SQLEXCEPTION` got 1213 from a lock cycle, although every buyer locks the event before the row that the trigger updates. Other
   transactions held foreign key references to that row. It took node faults: 284 times beside 2,694 sales with them, and never beside 1,695 without. No such call committed.
-- Once, the result sets of a routed call that then failed reported one warning, and those of the direct call none.
-- With `autocommit` off, `SERVER_STATUS_IN_TRANS` can differ from MySQL's after a denied query or temporary DDL. `FOUND_ROWS()` can differ after a failed query.

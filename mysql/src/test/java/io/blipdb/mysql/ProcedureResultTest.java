@@ -28,6 +28,9 @@ class ProcedureResultTest extends RawClientFixture {
         assertThat(client.readPayload()).as("the row").containsExactly(1, '1');
         byte[] end = client.readPayload();
         assertThat(Byte.toUnsignedInt(end[0])).isEqualTo(EOF_HEADER);
-        assertThat(end).as("the warning count, in the last two bytes").hasSize(7).endsWith(0, 0);
+        assertThat(end)
+                .as("the warning count, in the last two bytes")
+                .hasSize(7)
+                .endsWith(0, 0);
     }
 }

@@ -62,6 +62,7 @@ final class StatementAttempt implements ResultSink {
     private long sentRowCount;
     /** Counts the calls of {@link #addRow}, also in a replay, which sends no rows. */
     private long producedRowCount;
+
     private UpdateResult updateResult = UpdateResult.EMPTY;
     private @Nullable Savepoint savepoint;
 

@@ -125,7 +125,9 @@ class AlterTableComparisonTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "null_in_requested_copy_gets_other_error", message = "MySQL: error 1265, BlipDB: error 1138")
+    @ExpectedFailure(
+            issue = "null_in_requested_copy_gets_other_error",
+            message = "MySQL: error 1265, BlipDB: error 1138")
     void nullInARequestedCopyGivesTheErrorOfMySql() throws Exception {
         nullInANotNullColumnGivesTheErrorOfMySql("TABLE", "MODIFY n INT NOT NULL, ALGORITHM = COPY");
     }

@@ -2,6 +2,7 @@ package io.blipdb.testkit.differential;
 
 import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -58,6 +59,23 @@ class SessionStatusComparisonTest {
             var session = connector.openSession();
             session.executeScript(FIND_FIVE_ROWS + "; " + sql);
             return session.executeStatement("SELECT FOUND_ROWS()");
+        });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "row_counts_differ_after_statement_without_rows", message = "MySQL: .5., BlipDB: .0.")
+    void updateWithAnImpossibleConditionKeepsFoundRows() throws Exception {
+        statementLeavesTheFoundRowsOfMySql("UPDATE seat SET price = 0 WHERE 0");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "row_counts_differ_after_statement_without_rows", message = "MySQL: .0., BlipDB: .-1.")
+    void pingClearsRowCount() throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeStatement("SELECT 1");
+            session.connection().unwrap(JdbcConnection.class).ping();
+            return session.executeStatement("SELECT ROW_COUNT()");
         });
     }
 
