@@ -111,11 +111,10 @@ At 81 ms against 55 that is 0.23 of a member's sessions; a replica had 0.19. So 
 | Routers took slow replicas for failed ones | The failover moves above, without any fault. Each costs a replay. Stolen cores or the two rounds may be the trigger; not shown. |
 | Every replica applies every write | It used 1.6 to 2.7 cores, even for 1,700 statements a second. This bounds the gain, but did not bind here. |
 
-The design that should fix it, none of it measured:
+A replica now starts a round at each tick of 5 ms while others are unanswered, by the members' rule. Its gain on a cluster is not measured. The rest of the design is not built:
 
-1. Let a replica start a round at each tick, as members do.
-2. Balance by the part of the latency that a node's own load causes, without the barrier's round, which the node would report. Members then shed reads until their threads answer promptly.
-3. Judge a replica's barrier against those of other replicas, not against the fastest member's.
+1. Balance by the part of the latency that a node's own load causes, without the barrier's round, which the node would report. Members then shed reads until their threads answer promptly.
+2. Judge a replica's barrier against those of other replicas, not against the fastest member's.
 
 Until then, a pool of replicas with its own port takes reads off the members by construction. That was not run at this size either.
 

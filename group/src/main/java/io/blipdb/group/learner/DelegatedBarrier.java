@@ -2,6 +2,7 @@ package io.blipdb.group.learner;
 
 import io.blipdb.group.BarrierCallback;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.order.RoundLimiter;
 import io.blipdb.group.state.IntervalTimer;
 import io.blipdb.group.state.NodeContext;
 import java.util.ArrayDeque;
@@ -12,12 +13,11 @@ import java.util.function.Consumer;
 
 /** A replica's read barrier. Its upstream adds each round to one of its own, which starts after the request arrives. */
 final class DelegatedBarrier {
-    private static final int MAX_UNANSWERED_ROUND_COUNT = 2;
-
     private record Round(long id, List<BarrierCallback> callbacks) {}
 
     private final Consumer<Message> sender;
     private final IntervalTimer resendTimer;
+    private final RoundLimiter limiter;
     private final Deque<Round> rounds = new ArrayDeque<>();
     private List<BarrierCallback> waiting = new ArrayList<>();
     /** Starts at a random value, so that a reply to an earlier process matches no round. */
@@ -26,6 +26,7 @@ final class DelegatedBarrier {
     DelegatedBarrier(NodeContext context, Consumer<Message> sender) {
         this.sender = sender;
         this.resendTimer = new IntervalTimer(context.clock(), context.timeouts().heartbeatNanos());
+        this.limiter = new RoundLimiter(context.clock());
         this.lastRoundId = context.generateId();
     }
 
@@ -57,7 +58,7 @@ final class DelegatedBarrier {
     }
 
     void flushOutput() {
-        if (!waiting.isEmpty() && rounds.size() < MAX_UNANSWERED_ROUND_COUNT) {
+        if (!waiting.isEmpty() && limiter.tryStartRound(rounds.size(), false)) {
             waiting.forEach(BarrierCallback::onRoundStarting);
             rounds.add(new Round(++lastRoundId, waiting));
             waiting = new ArrayList<>();

@@ -20,11 +20,6 @@ import java.util.List;
  * flight.
  */
 public final class ReadBarrier {
-    /** While this many rounds await replies, a further one starts only once a tick, or once a paced iteration. */
-    private static final int MAX_IMMEDIATE_ROUND_COUNT = 2;
-
-    private static final int MAX_UNANSWERED_ROUND_COUNT = 64;
-
     private static final LogPosition NO_TARGET = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** {@code localDurable} is the local reply, which the {@link Peer} replaces by that to a later round. */
@@ -38,17 +33,17 @@ public final class ReadBarrier {
     private final Deque<Round> unansweredRounds = new ArrayDeque<>();
     private final Deque<AnsweredRound> answeredRounds = new ArrayDeque<>();
     private final BarrierRequests requests;
+    private final RoundLimiter limiter;
     private List<BarrierCallback> waiting = new ArrayList<>();
     /** Starts at a random value, so that a reply to an earlier process matches no round. */
     private long lastRoundId;
-
-    private long lastRoundNanos;
 
     public ReadBarrier(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
         this.peers = context.peers();
         this.requests = new BarrierRequests(context);
+        this.limiter = new RoundLimiter(context.clock());
         this.lastRoundId = context.generateId();
     }
 
@@ -83,8 +78,7 @@ public final class ReadBarrier {
     public void advanceState(boolean isPaced) {
         completeRounds();
         long previousRoundId = lastRoundId;
-        while (!waiting.isEmpty() && mayStartRound(isPaced)) {
-            lastRoundNanos = context.clock().getNowNanos();
+        while (!waiting.isEmpty() && limiter.tryStartRound(unansweredRounds.size(), isPaced)) {
             List<BarrierCallback> callbacks = takeWaiting();
             callbacks.forEach(BarrierCallback::onRoundStarting);
             Message.BarrierReply localReply = createReply(++lastRoundId);
@@ -97,12 +91,6 @@ public final class ReadBarrier {
         } else if (!unansweredRounds.isEmpty()) {
             requests.repeatRequest(lastRoundId);
         }
-    }
-
-    /** One reply answers all earlier rounds, so a peer that has stalled delays each request only once. */
-    private boolean mayStartRound(boolean isPaced) {
-        boolean isDue = isPaced || context.clock().getNowNanos() > lastRoundNanos;
-        return unansweredRounds.size() < (isDue ? MAX_UNANSWERED_ROUND_COUNT : MAX_IMMEDIATE_ROUND_COUNT);
     }
 
     private void completeRounds() {
