@@ -111,7 +111,7 @@ class SequenceLoadTest {
 
         runStatements(nodeCount, 3000, 3, 1, 0);
 
-        assertThat(longestWaitMicros).isLessThan(4 * nodeCount * commitMicros);
+        assertThat(longestWaitMicros).isLessThan(4L * nodeCount * commitMicros);
     }
 
     private void assertStatementsSeldomWait(
