@@ -113,3 +113,7 @@ The guess behind the last row was that a halted virtual core is slow to wake. In
 core that one machine spins on is taken from the work. The first attempt at the other rows addressed a process that had ended, and so measured only the noise, about 5%.
 
 [Twenty replicas](replicas.md) lowered the capacity.
+
+## Question for the third run
+
+With all of these changes, how does the rate on five machines compare with release 0.3.0 in alternating runs, and what do blips cost at 24,000 a second?
