@@ -129,7 +129,10 @@ final class CommandDispatcher {
                     output.finishWithOk();
                 }
                 case COM_STMT_FETCH -> fetchRows(readStatementId(reader), reader.readInteger(4));
-                case COM_PING, COM_REGISTER_REPLICA -> output.finishWithOk();
+                case COM_PING, COM_REGISTER_REPLICA -> {
+                    session.clearRowCount();
+                    output.finishWithOk();
+                }
                 case COM_BINLOG_DUMP -> startLogSender(sender -> sender.startAtPosition(reader));
                 case COM_BINLOG_DUMP_GTID -> startLogSender(sender -> sender.startAfterGtids(reader));
                 case COM_QUIT -> output.disconnect();

@@ -215,6 +215,11 @@ public final class Session implements SessionSummary, AutoCloseable {
         runAfterLockRelease(resetLockRelease, resultHandler);
     }
 
+    /** Sets ROW_COUNT() to 0, as the OK of a command without a statement does in MySQL. */
+    public void clearRowCount() {
+        state.setRowCount(0);
+    }
+
     /** Interrupts the current statement, then rolls back and releases all locks. A commit in progress completes. */
     @Override
     public void close() {

@@ -63,13 +63,12 @@ class SessionStatusComparisonTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "row_counts_differ_after_statement_without_rows", message = "MySQL: .5., BlipDB: .0.")
+    @ExpectedFailure(issue = "impossible_update_clears_found_rows", message = "MySQL: .5., BlipDB: .0.")
     void updateWithAnImpossibleConditionKeepsFoundRows() throws Exception {
         statementLeavesTheFoundRowsOfMySql("UPDATE seat SET price = 0 WHERE 0");
     }
 
     @Test
-    @ExpectedFailure(issue = "row_counts_differ_after_statement_without_rows", message = "MySQL: .0., BlipDB: .-1.")
     void pingClearsRowCount() throws Exception {
         servers.assertSameResult("mysql", "", connector -> {
             var session = connector.openSession();
