@@ -112,8 +112,49 @@ Another set of machines, with builds between the changes. The hosts' speed chang
 The guess behind the last row was that a halted virtual core is slow to wake. Instead the hosts withheld 3.1 cores where they had withheld 1.7. So **the idle cores are not free capacity**: the hosts are oversubscribed, and a
 core that one machine spins on is taken from the work. The first attempt at the other rows addressed a process that had ended, and so measured only the noise, about 5%.
 
+Blips of 8 s at 24,000/s, with the second of those builds, had a p99 of 510 and 453 ms for a pause of the sequencer and of a member, 1,098 and 319 for their isolation, 2,949 for a two-node zone and 189 for the other.
+A returning node served again after 4 to 4.5 s.
+
 [Twenty replicas](replicas.md) lowered the capacity.
 
 ## Question for the third run
 
 With all of these changes, how does the rate on five machines compare with release 0.3.0 in alternating runs, and what do blips cost at 24,000 a second?
+
+## Third run
+
+A slower set of machines, ten of them for clients, in a closed loop with 40 s of warm-up and 25 s measured. No request failed, and every answer was checked. **One client in each run, and three in the first of 486a9536, had not connected by the start**,
+so the runs had 13,500 or 10,500 connections instead of 15,000.
+
+| Alternating | 6f7dd3b3 | 486a9536 | Limit |
+|---|--:|--:|--:|
+| Transactions/s | 13,223; 15,899; 16,503 | 23,299; 23,887; 22,217 | 100,000 |
+| The nodes' CPU time for each, µs | 1,377; 1,124; 1,192 | 764; 818; 846 | 240 |
+| Write p50, median client, ms | 468; 413; 391 | 169; 198; 216 | 22 |
+| Write p99, worst client | 1,142; 1,055; 968 | 461; 456; 664 | |
+| Read p50; p99, second runs | 61; 180 | 47; 140 | 4 |
+| Cores that the hosts withheld, of 40 | 9.4; 8.7; 6.2 | 8.3; 7.2; 8.5 | |
+
+| Second run of 486a9536 | Best machine | Median | Last |
+|---|--:|--:|--:|
+| Barrier: queue, round and commit position, ms | 10.6 | 12.3 | 18.9 |
+| Barrier: apply | 4.6 | 8.6 | 18.2 |
+| Until the event loop continues | 4.7 | 4.9 | 5.5 |
+| Ordering a writeset | 12.3 | 15.7 | 21.4 |
+| Cores computing in the node | 4.6 | 4.2 | 3.0 |
+| Cores withheld | 0.2 | 0.9 | 3.1 |
+| Cores idle | 1.6 | 1.4 | 1.1 |
+| Threads waiting for a core | 3.5 | 4.0 | 5.1 |
+
+That is 1.46 times the release, and 4.3 times the limit's time. An open loop at 24,000/s was above what these machines held, and fell seconds behind, so it measured no blip.
+
+On one machine whose host withheld much CPU in five of six alternating runs, the rates were 5,584, 2,151 and 7,842 against 11,827, 12,654 and 9,519. The release lost more to the host, so that ratio overstates the gain.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Of 8 cores a node computes on about 4 | The hosts withhold 1 to 2, the tunnel and the kernel take 1.3, and 1.5 are idle between handoffs. Spinning lost 16%. |
+| Statements | The event loops take 265 to 380 µs for a transaction against a floor of 65, and [no part exceeds a fifth](query-batches.md). |
+| Every node orders, applies and stores every write | 1.3 cores at 23,000/s, which is all that a starved host has left. Locks are [46% of apply](native-write-buffers.md). |
+| No slack for a two-node zone | Three nodes committed 13,000 and 21,000 a second, so such a blip leaves seconds of backlog. |
