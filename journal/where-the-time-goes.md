@@ -146,7 +146,7 @@ so the runs had 13,500 or 10,500 connections instead of 15,000.
 | Cores idle | 1.6 | 1.4 | 1.1 |
 | Threads waiting for a core | 3.5 | 4.0 | 5.1 |
 
-That is 1.46 times the release, and 4.3 times the limit's time. An open loop at 24,000/s was above what these machines held, and fell seconds behind, so it measured no blip.
+That is 1.46 times the release, and 4.3 times the limit's time. An open loop at 24,000/s was above what these machines held. It committed 15,000 to 21,000 a second through four blips and ended 27 s behind, so it measured no blip.
 
 On one machine whose host withheld much CPU in five of six alternating runs, the rates were 5,584, 2,151 and 7,842 against 11,827, 12,654 and 9,519. The release lost more to the host, so that ratio overstates the gain.
 
