@@ -7,22 +7,22 @@ or follow a changed signature.
 
 | Test | Change | Why it stays |
 |---|---|---|
-| `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bug-absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. |
+| `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bugs/absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. |
 | `BrokenVariantTest`, acknowledging before fsync | Any of 20 seeds may show `QuorumDurability`, not the first that fails. | The first now shows `DurablePromises`, which that defect breaks too. The other variants had been relaxed without need, and are strict again. |
 | `SimulatedDiskLossTest`, another cluster's directory | The directory has no commit hint or no unapplied entries. | With both, the node applies that cluster's commits to that cluster's store, and `OneOrder` compares them with the wrong cluster. The assertions are the same. Since undone: the directory keeps both, and its deliveries are checked against its own cluster. |
-| `DiskFailureTest`, full volume | The volume is filled in two steps. | A write could [stop the node](bug-ballast-test-races-with-log.md) before it freed its ballast, as the manual allows. The assertions are the same. Since reverted: the node now repeats that write. |
+| `DiskFailureTest`, full volume | The volume is filled in two steps. | A write could [stop the node](bugs/ballast-test-races-with-log.md) before it freed its ballast, as the manual allows. The assertions are the same. Since reverted: the node now repeats that write. |
 | `ClientMemoryTest`, closed session | Its memory may return within a minute, not at once. | A background transaction deletes its named locks. The amount is still exact. |
 
 ## Replaced, because the behavior had to change
 
 | Test | Before | Now | Reason |
 |---|---|---|---|
-| `SimulatedRecoveryTest`, `ScenarioRunner`, `FailureBudget`, `QuorumTest` | Four of five resume after reboots. | Five do, and four must wait. `DiskFaults` rolls back a minority instead of one. | [Two restored disks](bug-two-restored-disks-lose-commit.md) lost a commit. |
-| `RowLockTest`, `RouterFailoverTest` | A lock is revoked after 150 to 300 ms. | It outlasts a blip, and ends at the eviction. | [A blip takes no lock](bug-row-lock-lost-in-short-blip.md). |
-| `ConcurrentWriteTest`, `RolledBackDeltaTest`, `PendingChangeTest`, `TransactionReplayTest` | A transaction's later write raced with another. | Autocommit statements, hot counters or plain reads race, with the same expected conflicts. Writes make more lock requests. | [Later writes lock](bug-later-writes-do-not-exclude.md) on all nodes. |
-| `LongStatementTest`, failed copy | Another session writes to the empty table. | `UpgradeGuardTest` runs that case before cluster version 4. | The statement [is atomic](bug-create-table-select-is-not-atomic.md). |
-| `MariaDbFollowerTest`, `ReplicationKnownIssuesTest`, hash keys | Five tables with a short hash key are followed. | One is an expected failure, and the other four are removed. A missing column must stop the follower. | That fix [hid a real column](bug-hash-key-hides-missing-column.md), and was undone. |
-| `ConversionComparisonTest`, `ADDTIME` of a parameter | Two tests pass. | One of them, and one case of the other, are expected failures with the same assertions. | That fix [broke comparisons](bug-addtime-parameter-compares-with-today.md), and was undone. |
+| `SimulatedRecoveryTest`, `ScenarioRunner`, `FailureBudget`, `QuorumTest` | Four of five resume after reboots. | Five do, and four must wait. `DiskFaults` rolls back a minority instead of one. | [Two restored disks](bugs/two-restored-disks-lose-commit.md) lost a commit. |
+| `RowLockTest`, `RouterFailoverTest` | A lock is revoked after 150 to 300 ms. | It outlasts a blip, and ends at the eviction. | [A blip takes no lock](bugs/row-lock-lost-in-short-blip.md). |
+| `ConcurrentWriteTest`, `RolledBackDeltaTest`, `PendingChangeTest`, `TransactionReplayTest` | A transaction's later write raced with another. | Autocommit statements, hot counters or plain reads race, with the same expected conflicts. Writes make more lock requests. | [Later writes lock](bugs/later-writes-do-not-exclude.md) on all nodes. |
+| `LongStatementTest`, failed copy | Another session writes to the empty table. | `UpgradeGuardTest` runs that case before cluster version 4. | The statement [is atomic](bugs/create-table-select-is-not-atomic.md). |
+| `MariaDbFollowerTest`, `ReplicationKnownIssuesTest`, hash keys | Five tables with a short hash key are followed. | One is an expected failure, and the other four are removed. A missing column must stop the follower. | That fix [hid a real column](bugs/hash-key-hides-missing-column.md), and was undone. |
+| `ConversionComparisonTest`, `ADDTIME` of a parameter | Two tests pass. | One of them, and one case of the other, are expected failures with the same assertions. | That fix [broke comparisons](bugs/addtime-parameter-compares-with-today.md), and was undone. |
 
 ## As strict or stricter
 

@@ -15,7 +15,7 @@ Only the last was built.
 | Member id and a local counter | 25 bits wrap after 9 hours at that rate. The node skips its own open ids, but not those that have moved away. |
 | The same, and each node reserves the ids that it hosts at their origin | Chosen. One message a second for each pair of nodes that has moved sessions. |
 
-A reservation lasts for a minute in the primary component, and [survives a restart](bug-connection-id-repeats.md).
+A reservation lasts for a minute in the primary component, and [survives a restart](bugs/connection-id-repeats.md).
 
 ## KILL
 

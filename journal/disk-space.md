@@ -18,7 +18,7 @@ alarm. It would give all nodes the same answer, but the answer never affects a v
 | Chosen: it does if the store takes a third of its volume, or the rest are no quorum | The third is a judgement. A member whose volume others filled still exits. |
 
 Every `UPDATE` is refused, also one that does not grow its row, because its new versions take space until they are compacted. Deletions have
-[a limit of their own](bug-delete-on-full-disk-stops-cluster.md). Catalog edits are refused if they add a definition. Named locks and id counters are not.
+[a limit of their own](bugs/delete-on-full-disk-stops-cluster.md). Catalog edits are refused if they add a definition. Named locks and id counters are not.
 
 ## Compaction
 

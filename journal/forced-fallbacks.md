@@ -2,7 +2,7 @@
 
 ## Problem
 
-A `DELETE` [lost rows](bug-not-exists-misses-rows-without-memory.md) when a hash table was abandoned. The differential tests had run thousands of such statements, but on tables of 20 or
+A `DELETE` [lost rows](bugs/not-exists-misses-rows-without-memory.md) when a hash table was abandoned. The differential tests had run thousands of such statements, but on tables of 20 or
 4,096 rows on an idle node, where no fallback is needed.
 
 ## Inventory

@@ -247,7 +247,7 @@ No acknowledged commit was lost or applied twice, no failed one was visible, com
 
 | Violation | Count | Explanation |
 |---|--:|---|
-| `SKIP LOCKED` omitted a free row, or `NOWAIT` refused it: **a wrong answer** | 30 | All overlapped a waiting `FLUSH TABLES WITH READ LOCK`, the symptom of [an open bug](bug-withdrawn-table-lock-hides-free-row.md). |
+| `SKIP LOCKED` omitted a free row, or `NOWAIT` refused it: **a wrong answer** | 30 | All overlapped a waiting `FLUSH TABLES WITH READ LOCK`, the symptom of [an open bug](bugs/withdrawn-table-lock-hides-free-row.md). |
 | A routed session in DDL, `LOCK TABLES`, `GET_LOCK` or `RELEASE_LOCK` was closed in a crash | 4 | The open `pinned_session_is_closed`. |
 | A routed read-only transaction got 1213 in a crash | 1 | The open `read_only_transaction_fails_in_crash`. |
 | A write got 1205 in a blip | 8 | The clients set `lock_wait_timeout` to 1 s, and each met `LOCK TABLES ... READ`. In six the blip kept the holder waiting. In two it began as the lock was released, and its time counted. |

@@ -3,8 +3,8 @@
 ## Problem
 
 Any minority of volumes may be rolled back. After a growth, such a minority can be all the voters that logged the growth, and then elects a sequencer under the old voters. That sold a seat twice on real processes
-([one founder](bug-restored-founder-serves-alone.md), [several](bug-restored-founders-split-cluster.md)). The restored members see exactly what they see after a reboot, so every defence at their start was a wait that
-also stopped ordinary reboots ([1](bug-absent-new-member-blocks-reboot.md), [2](bug-outdated-member-table-blocks-reboot.md), [3](bug-restored-member-blocks-reboot-of-all.md)).
+([one founder](bugs/restored-founder-serves-alone.md), [several](bugs/restored-founders-split-cluster.md)). The restored members see exactly what they see after a reboot, so every defence at their start was a wait that
+also stopped ordinary reboots ([1](bugs/absent-new-member-blocks-reboot.md), [2](bugs/outdated-member-table-blocks-reboot.md), [3](bugs/restored-member-blocks-reboot-of-all.md)).
 The proofs that no fix exists all assumed that any growth is allowed.
 
 ## Decision

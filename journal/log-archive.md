@@ -14,7 +14,7 @@ None of the rejected options was built, so they have no numbers.
 | What to copy | Closed log segments | Rejected. An idle cluster closes none, and a segment can end in entries that are later truncated. |
 | | Deliveries, through a queue | Rejected. A bounded queue turns a short stall of the archive into a gap, and a restart loses it. |
 | | Committed entries, polled from the log | Chosen. The log is the queue, the commit path is unchanged, and a restart resumes at the archive's end. |
-| Retention | Pin the log until it is archived | Rejected. A full archive would fill the data volume and stop writes. The backlog is [kept while the volume has room](bug-archive-gets-gaps.md); then a gap is logged, and a restore across it fails. |
+| Retention | Pin the log until it is archived | Rejected. A full archive would fill the data volume and stop writes. The backlog is [kept while the volume has room](bugs/archive-gets-gaps.md); then a gap is logged, and a restore across it fails. |
 | Time | A timestamp in each entry | Rejected. It changes the log format and costs every commit, for a feature that is off by default. |
 | | The time of archiving | Rejected. After a stall, old commits look new, and a restore would silently omit them. |
 | | A read barrier every 100 ms, recorded with the clock before and after it | Chosen. Both bounds are provable, and missing marks show that the time is unknown. It costs 28 MB a day, by calculation. |

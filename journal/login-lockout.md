@@ -26,7 +26,7 @@ What remains is one guess for each other node at the moment of the block. Closin
 
 ## Exported hashes
 
-`SHOW CREATE USER` prints the sealed credential. The open one would work at once in any cluster, but together with a recorded first login it permits a login ([why](bug-recorded-login-with-stolen-store.md)).
+`SHOW CREATE USER` prints the sealed credential. The open one would work at once in any cluster, but together with a recorded first login it permits a login ([why](bugs/recorded-login-with-stolen-store.md)).
 
 pt-show-grants turns that text into `ALTER USER ... IDENTIFIED ... DEFAULT ROLE ...`, before the role is granted. `ALTER USER` accepts that and grants the role, as `CREATE USER` does.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [a revoked account could commit](bug-revoked-account-commits-after-blip.md), every later statement of a transaction waited for a read barrier, only to prove the local accounts current.
+Since [a revoked account could commit](bugs/revoked-account-commits-after-blip.md), every later statement of a transaction waited for a read barrier, only to prove the local accounts current.
 That was 3 of the 7 rounds of a hold, and all but one round of an ORM's reads.
 
 ## Options

@@ -10,7 +10,7 @@ A lock is a keyspace id and key bytes. A copy has other keyspaces, and a new or 
 | Option | Result |
 |---|---|
 | Each index lists its former keyspaces, and statements look there too | Release 0.3.0. It cannot cover a key whose bytes change, nor an added one, whose values only the inserter's node knows. |
-| Queue for the table again and again | Built earlier and [undone](bug-primary-key-change-locks-free-rows.md): 77 of 183 `SKIP LOCKED` reads of free rows were empty, and writers stalled for as long as any row was locked. |
+| Queue for the table again and again | Built earlier and [undone](bugs/primary-key-change-locks-free-rows.md): 77 of 183 `SKIP LOCKED` reads of free rows were empty, and writers stalled for as long as any row was locked. |
 | Queue until the holders end, as MySQL does | Not built. One idle transaction would stop an on-sale. |
 | Queue for 0.8 s, and again only when those holders have ended | Chosen. An idle transaction costs the others one attempt. |
 

@@ -49,5 +49,5 @@ Of 300 new seeds 14 differed, most because a strict statement of MySQL refuses t
 The manual lists four of them. In the fifth, MySQL does not fire a trigger again after that has assigned NULL to a `NOT NULL` column in an earlier call. MySQL also leaves a cursor open after an `EXIT` handler (seed 222).
 The test suite runs the seeds 1 to 60.
 
-Two rules for plain statements were false for programs: [one reservation for each statement](bug-program-reserves-one-counter.md), and that an insert with generated keys claims no row.
+Two rules for plain statements were false for programs: [one reservation for each statement](bugs/program-reserves-one-counter.md), and that an insert with generated keys claims no row.
 All 50 routines and triggers of MySQL's `sys` schema compile.

@@ -10,7 +10,7 @@ some of them in new tables. Each release that corrects a conversion would have a
 | Option | Why not, or what was kept |
 |---|---|
 | Keep old rules per column | It is the cause of the six bugs. |
-| Recompute everything at the upgrade | It changes stored values and foreign keys silently, which [was a bug](bug-stored-upper-value-is-outdated.md), and copies 400 GB. |
+| Recompute everything at the upgrade | It changes stored values and foreign keys silently, which [was a bug](bugs/stored-upper-value-is-outdated.md), and copies 400 GB. |
 | Refuse each table until it is scanned | A table with `CHECK (quantity > 0)` would be down for the length of a scan. |
 | Trust a list of expressions, and scan nothing | A mistake in the list would never be found. The list remains, but only decides availability during the scan. |
 | Keep ICU to maintain old keys under writes | 15 MB and a second comparator, for data that needs a full stop anyway. A unique key would still be enforced by the old rules. |

@@ -74,7 +74,7 @@ With all fixes, 2 of 16,000 seeds failed `Progress`, and none a safety invariant
 
 ## What remains
 
-Later work on these: [any minority of rollbacks](bug-two-restored-disks-lose-commit.md), [the holder](bug-holder-discards-lost-commit.md), [the founder](bug-restored-founder-serves-alone.md) and [the witness](bug-stale-witness.md).
+Later work on these: [any minority of rollbacks](bugs/two-restored-disks-lose-commit.md), [the holder](bugs/holder-discards-lost-commit.md), [the founder](bugs/restored-founder-serves-alone.md) and [the witness](bugs/stale-witness.md).
 
 - A holder that has rebooted knows only the commits in its store, and one that is beyond every peer's log takes a full copy. Either can discard a
   commit that several rollbacks have lost, without noticing.

@@ -14,7 +14,7 @@ Each of the [known issues](../docs/known-issues.md) has a test. These reports ha
 | A deposed sequencer with one slow link [stalled twice](partial-cuts.md) | The simulations of partial cuts and of a loaded relay pass. No real network was tried. |
 | [Three overlaps](../docs/replication.md#long-transactions-and-blips) pass beyond the certification window | `OldTransactionOverlapTest` runs each, beside the variant that must fail. The values that the transaction read are current at its commit, so it is serial at that point. |
 | The manual said that open writers get 1213 in a collation migration | Two transactions that stayed open across the migration of their tables both committed. The manual was wrong. |
-| A node that has lost its `connection-ids` file [can repeat the id](bug-connection-id-repeats.md) of a moved session | After two restarts without the file, a node began at unrelated ids. A repeat needs one of 2^25 random starts to land just below a live id, which a test cannot choose. None was seen. |
+| A node that has lost its `connection-ids` file [can repeat the id](bugs/connection-id-repeats.md) of a moved session | After two restarts without the file, a node began at unrelated ids. A repeat needs one of 2^25 random starts to land just below a live id, which a test cannot choose. None was seen. |
 | One row that cannot be encoded [ends the binary log](binary-log.md) | 5,456 successful statements with edge values of 38 column types, conversions and both dialects ended no log. They did show that a JSON key above 65,535 bytes was stored, although the log has 16 bits for its length. Such a key is now error 3151, as in MySQL 8.4 (`JsonKeyLimitTest`), and one that is already stored ends the log. `BinaryLogTest` and `ReplicaEqualityTest` send many column types and edge values. |
 
 ## Within a stated limit
@@ -23,9 +23,9 @@ These were compared with the manual, and not run again.
 
 | Report | Limit |
 |---|---|
-| A deadlock of [named locks with row or table locks](bug-named-lock-deadlock-is-not-detected.md) ends by timeout | Release 0.2.0 promised no detection for named locks. |
-| A move gives 1213 if [a named lock changed its holder](bug-many-lock-tests-pin-transaction.md) within one statement | A replay fails if a result differs. |
-| Two rebooted members of three [wait beside an empty disk](bug-restored-member-blocks-reboot-of-all.md) | [After reboots](../docs/operations.md#after-an-outage), a bare quorum needs `confirm-disk`. |
+| A deadlock of [named locks with row or table locks](bugs/named-lock-deadlock-is-not-detected.md) ends by timeout | Release 0.2.0 promised no detection for named locks. |
+| A move gives 1213 if [a named lock changed its holder](bugs/many-lock-tests-pin-transaction.md) within one statement | A replay fails if a result differs. |
+| Two rebooted members of three [wait beside an empty disk](bugs/restored-member-blocks-reboot-of-all.md) | [After reboots](../docs/operations.md#after-an-outage), a bare quorum needs `confirm-disk`. |
 
 ## Latency
 
