@@ -158,3 +158,8 @@ On one machine whose host withheld much CPU in five of six alternating runs, the
 | Statements | The event loops take 265 to 380 µs for a transaction against a floor of 65, and [no part exceeds a fifth](query-batches.md). |
 | Every node orders, applies and stores every write | 1.3 cores at 23,000/s, which is all that a starved host has left. Locks are [46% of apply](native-write-buffers.md). |
 | No slack for a two-node zone | Three nodes committed 13,000 and 21,000 a second, so such a blip leaves seconds of backlog. |
+
+## Question for the fourth run
+
+The only ten-minute run ended in error 1114, and the store has changed since. Do five 8-core machines, each held to 8 GiB, now hold their rate for ten minutes on as much history as their disks take? One machine cannot
+give five nodes 8 cores and a disk each.
