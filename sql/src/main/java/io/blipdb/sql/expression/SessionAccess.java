@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a session that variables and information functions read and change. */
 public interface SessionAccess {
-    /** A result of {@link #getFoundRows}. */
+    /** The result of {@link #getFoundRows} where it depends on the plan that MySQL chooses. */
     long UNKNOWN_ROW_COUNT = -1;
     /** Returns {@link TypedValue#NULL} for a variable that was never set. */
     TypedValue getUserVariable(String name);

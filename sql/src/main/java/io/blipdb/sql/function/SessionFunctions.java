@@ -175,7 +175,7 @@ public final class SessionFunctions {
     private static long getFoundRows(SessionAccess session) {
         if (session.getFoundRows() == SessionAccess.UNKNOWN_ROW_COUNT) {
             throw SqlException.unsupported(
-                    "FOUND_ROWS() after an offset beyond the last row without SQL_CALC_FOUND_ROWS");
+                    "FOUND_ROWS() after an offset beyond the last row without SQL_CALC_FOUND_ROWS, or after a write with a subquery or without a match");
         }
         return session.getFoundRows();
     }

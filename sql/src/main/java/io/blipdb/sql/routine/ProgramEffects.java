@@ -31,6 +31,7 @@ public final class ProgramEffects {
     private final Set<QualifiedName> writtenTables = new LinkedHashSet<>();
     private final Set<QualifiedName> queriedTables = new HashSet<>();
     private final AccessedObjects accessedObjects = new AccessedObjects();
+    private boolean usesTables;
     private boolean writesData;
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
@@ -57,6 +58,11 @@ public final class ProgramEffects {
                 // It has no effects.
             }
         }
+    }
+
+    /** Returns whether a program names a table or view of any kind. */
+    public boolean usesTables() {
+        return usesTables;
     }
 
     public boolean writesData() {
@@ -118,6 +124,7 @@ public final class ProgramEffects {
     }
 
     private void addTable(QualifiedName name, boolean isWritten, boolean isInserted) {
+        usesTables = true;
         accessedObjects.addTable(name, isWritten);
         View view = catalog.findView(name);
         Table table = catalog.findTable(name);

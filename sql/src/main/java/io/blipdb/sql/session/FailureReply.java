@@ -74,7 +74,7 @@ record FailureReply(
             transaction.discardSnapshot();
         } else {
             transaction.getTransaction().getStatementControl().cancelStatement();
-            if ((isRefusedWrite || attempt.isDeniedBeforeExecution(error)) && position.takesFirstSnapshot()) {
+            if ((isRefusedWrite || attempt.startsNoTransaction(error)) && position.takesFirstSnapshot()) {
                 transaction.undoFirstStatement();
             }
         }

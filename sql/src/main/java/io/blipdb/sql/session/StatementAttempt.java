@@ -333,9 +333,11 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    /** Returns whether the statement itself was denied with {@code error}, and no stored program that it had started. */
-    boolean isDeniedBeforeExecution(SqlException error) {
-        return Failures.isAccessDenied(error) && context.findPrograms() == null;
+    /** Returns whether the statement uses no table, or was itself denied with {@code error}, and no stored program that it had started. */
+    boolean startsNoTransaction(SqlException error) {
+        return context.findPrograms() == null
+                ? Failures.isAccessDenied(error)
+                : request.getPlan().callsFunctionsWithoutTables();
     }
 
     /** Returns whether the execution has needed its snapshot for no row. */

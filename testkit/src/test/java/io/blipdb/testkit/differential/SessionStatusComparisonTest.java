@@ -1,5 +1,7 @@
 package io.blipdb.testkit.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.blipdb.testkit.knownissue.ExpectedFailure;
@@ -40,7 +42,20 @@ class SessionStatusComparisonTest {
                 "UPDATE seat SET price = 0 WHERE id = 9",
                 "UPDATE seat, seat other SET seat.price = 0 WHERE seat.id < 3 AND other.id = 1",
                 "UPDATE seat JOIN seat other USING (id) SET seat.price = 0",
+                "UPDATE seat SET price = 0 WHERE 0",
+                "UPDATE seat SET price = 0 WHERE 1 = 0",
+                "UPDATE seat SET price = price + 1 WHERE id = 1 AND FALSE",
+                "UPDATE seat SET price = price - 1 WHERE id = 1 AND price > 1",
+                "UPDATE seat SET price = 0 WHERE id = 1 AND price = 7 LIMIT 1",
+                "UPDATE seat SET price = 0 LIMIT 0",
+                "UPDATE seat SET price = (SELECT 7) WHERE id < 3",
+                "UPDATE seat, seat other SET seat.price = 0 WHERE 0",
                 "DELETE FROM seat WHERE id < 3",
+                "DELETE FROM seat WHERE 0",
+                "SET @id = (SELECT MAX(id) FROM seat)",
+                "INSERT INTO seat SELECT id + 5, (SELECT 1) FROM seat WHERE id < 3",
+                "DELETE seat FROM seat WHERE id < 3",
+                "DELETE seat FROM seat JOIN seat other USING (id)",
                 "CREATE TABLE copy SELECT * FROM seat WHERE id < 3",
                 "SHOW TABLES",
                 "SHOW COLUMNS FROM seat",
@@ -62,10 +77,66 @@ class SessionStatusComparisonTest {
         });
     }
 
+    /** MySQL's plan decides the value after these statements. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE seat SET price = 0 WHERE NULL",
+                "UPDATE seat SET price = 0 WHERE @unset",
+                "UPDATE seat SET price = 0 WHERE id = NULL",
+                "UPDATE seat SET price = 0 WHERE id IS NULL",
+                "UPDATE seat SET price = 0 WHERE id = 1.5",
+                "UPDATE seat SET price = 0 WHERE id <> id",
+                "UPDATE seat SET price = 0 WHERE id = 3000000000",
+                "UPDATE seat SET price = 0 WHERE id > 2147483647",
+                "UPDATE seat SET price = 0 WHERE id BETWEEN 9 AND 7",
+                "UPDATE seat SET price = 0 WHERE price = 1 AND price = 2",
+                "UPDATE seat SET price = 0 WHERE id IN (SELECT id FROM copy)",
+                "UPDATE seat SET price = 0 WHERE id = (SELECT MAX(id) + 9 FROM copy)",
+                "CREATE VIEW no_seat AS SELECT * FROM seat WHERE 0; UPDATE no_seat SET price = 0",
+                "DELETE FROM seat WHERE id IN (SELECT id FROM copy)",
+                "DELETE FROM seat WHERE id = (SELECT MAX(id) FROM copy)",
+                "INSERT INTO seat VALUES (9, (SELECT MAX(id) FROM copy))"
+            })
+    void foundRowsThatDependsOnThePlanIsRefused(String sql) throws Exception {
+        String result = servers.runOnNode("useLocalSessionState=true", connector -> {
+            var session = connector.openSession();
+            return session.executeScript(FIND_FIVE_ROWS + "; CREATE TABLE copy SELECT * FROM seat WHERE id < 3; " + sql
+                    + "; SELECT FOUND_ROWS()");
+        });
+
+        assertThat(result).endsWith("error 1235").containsOnlyOnce("error");
+    }
+
+    /** SET TRANSACTION gets error 1568 in an open transaction. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT get_one()",
+                "DO get_one()",
+                "SET @one = get_one()",
+                "SELECT raise_error()",
+                "SELECT get_one() FROM seat",
+                "SELECT IF(0, count_seats(), 1)"
+            })
+    void functionStartsATransactionOnlyIfItUsesATable(String sql) throws Exception {
+        servers.assertSameResult("mysql", "", connector -> {
+            var session = connector.openSession();
+            session.executeScript(FIND_FIVE_ROWS + """
+                    ; CREATE FUNCTION get_one() RETURNS INT NO SQL RETURN 1;
+                    CREATE FUNCTION count_seats() RETURNS INT READS SQL DATA RETURN (SELECT COUNT(*) FROM seat)""");
+            session.executeStatement(
+                    "CREATE FUNCTION raise_error() RETURNS INT NO SQL BEGIN SIGNAL SQLSTATE '45000'; RETURN 1; END");
+            return session.executeScript("SET autocommit = 0; " + sql)
+                    + session.executeScript("SET TRANSACTION READ ONLY");
+        });
+    }
+
     @Test
-    @ExpectedFailure(issue = "impossible_update_clears_found_rows", message = "MySQL: .5., BlipDB: .0.")
-    void updateWithAnImpossibleConditionKeepsFoundRows() throws Exception {
-        statementLeavesTheFoundRowsOfMySql("UPDATE seat SET price = 0 WHERE 0");
+    @ExpectedFailure(issue = "call_of_function_starts_transaction", message = "BlipDB: .*error 1568")
+    void callOfAFunctionWithoutTablesStartsNoTransaction() throws Exception {
+        functionStartsATransactionOnlyIfItUsesATable(
+                "CREATE PROCEDURE ignore_value(value INT) DO 1; CALL ignore_value(get_one())");
     }
 
     @Test

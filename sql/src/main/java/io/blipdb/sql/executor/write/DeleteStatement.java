@@ -11,6 +11,7 @@ import io.blipdb.sql.executor.operator.RowLimit;
 import io.blipdb.sql.executor.write.table.StoredRow;
 import io.blipdb.sql.executor.write.table.TableWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
+import io.blipdb.sql.expression.SessionAccess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,6 +29,8 @@ public record DeleteStatement(
         RowLimit limit,
         boolean ignore,
         ReturningClause returning,
+        boolean hasTargetList,
+        boolean hasSubqueries,
         EvaluationOrder order)
         implements ExecutableStatement {
     public record Target(TargetSlots source, TableWriter writer, RowTriggers triggers) {}
@@ -84,6 +87,10 @@ public record DeleteStatement(
             List<Deletion> deletions = new ArrayList<>();
             context.runAndComplete(
                     () -> findDeletions(statement, deletions::add), () -> deleteRows(deletions, context, sink));
+        }
+        if (hasTargetList || hasSubqueries) {
+            // MySQL runs a multi-table DELETE as a query without result rows.
+            statement.setFoundRows(hasTargetList ? 0 : SessionAccess.UNKNOWN_ROW_COUNT);
         }
     }
 

@@ -67,7 +67,7 @@ public record DeltaUpdateStatement(
             return false;
         }
         int rowCount = added ? 1 : 0;
-        UpdateStatement.reportCounts(rowCount, rowCount, context.getStatement(), sink);
+        ordinaryUpdate.reportCounts(rowCount, rowCount, context.getStatement(), sink);
         return true;
     }
 

@@ -7,6 +7,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.TableWriter;
+import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.parser.tree.WriteStatement.DuplicateHandling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public record InsertStatement(
         DuplicateHandling duplicateHandling,
         @Nullable RowUpdate duplicateUpdate,
         ReturningClause returning,
+        boolean hasSubqueries,
         int frameSize)
         implements ExecutableStatement {
     @Override
@@ -59,5 +61,8 @@ public record InsertStatement(
     public void execute(StatementContext context, ResultSink sink) {
         IdGenerator ids = autoIncrement == null ? null : new IdGenerator(autoIncrement, context);
         new InsertExecution(this, ids, context, sink).insertRows();
+        if (hasSubqueries) {
+            context.setFoundRows(SessionAccess.UNKNOWN_ROW_COUNT);
+        }
     }
 }

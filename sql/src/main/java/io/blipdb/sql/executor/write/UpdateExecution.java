@@ -46,11 +46,7 @@ final class UpdateExecution {
             }
             throw failure;
         }
-        UpdateStatement.reportCounts(matchedCount, changedCount, context.getStatement(), sink);
-        if (plan.joined()) {
-            // As in MySQL, FOUND_ROWS() counts only the matches of an UPDATE of one table.
-            context.getStatement().setFoundRows(0);
-        }
+        plan.reportCounts(matchedCount, changedCount, context.getStatement(), sink);
     }
 
     private void findAndWriteChanges() {

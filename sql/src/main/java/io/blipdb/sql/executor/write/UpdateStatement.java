@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A planned UPDATE. Without stored programs it computes all new rows before it writes one, so that no subquery sees its changes. */
 public record UpdateStatement(
-        PlannedRows rows, List<Target> targets, boolean joined, boolean ignore, EvaluationOrder order)
+        PlannedRows rows,
+        List<Target> targets,
+        boolean joined,
+        boolean ignore,
+        EvaluationOrder order,
+        UpdateFoundRows foundRows)
         implements ExecutableStatement {
     /** A table that the SET clause changes; {@code autoIncrement} is null unless that column is assigned. */
     public record Target(
@@ -48,8 +53,8 @@ public record UpdateStatement(
         new UpdateExecution(this, new WriteContext(statement, ignore)).updateRows(sink);
     }
 
-    static void reportCounts(long matchedCount, long changedCount, StatementContext context, ResultSink sink) {
-        context.setFoundRows(matchedCount);
+    void reportCounts(long matchedCount, long changedCount, StatementContext context, ResultSink sink) {
+        foundRows.setFoundRows(matchedCount, context);
         sink.setUpdateResult(
                 changedCount,
                 matchedCount,

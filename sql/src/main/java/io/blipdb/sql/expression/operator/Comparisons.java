@@ -147,7 +147,7 @@ public final class Comparisons {
         });
     }
 
-    private static boolean isSatisfied(ComparisonOperator operator, int sign) {
+    public static boolean isSatisfied(ComparisonOperator operator, int sign) {
         return switch (operator) {
             case EQUAL, NULL_SAFE_EQUAL -> sign == 0;
             case NOT_EQUAL -> sign != 0;

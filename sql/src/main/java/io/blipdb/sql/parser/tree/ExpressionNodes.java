@@ -113,6 +113,18 @@ public final class ExpressionNodes {
                 || node instanceof QuantifiedComparison;
     }
 
+    public static boolean containsQuery(ExpressionNode node) {
+        return containsMatch(node, ExpressionNodes::hasQuery);
+    }
+
+    public static List<ExpressionNode> splitConjuncts(ExpressionNode condition) {
+        return condition instanceof Logical logical && logical.operator() == LogicalOperator.AND
+                ? logical.operands().stream()
+                        .flatMap(operand -> splitConjuncts(operand).stream())
+                        .toList()
+                : List.of(condition);
+    }
+
     /** Returns whether {@code node} is an aggregate or a window function. */
     public static boolean combinesRows(ExpressionNode node) {
         return node instanceof AggregateCall || node instanceof WindowCall;

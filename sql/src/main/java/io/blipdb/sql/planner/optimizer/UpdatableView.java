@@ -94,7 +94,6 @@ public record UpdatableView(
                 && !select.distinct()
                 && select.groupBy().isEmpty()
                 && select.having() == null
-                && (select.where() == null
-                        || !ExpressionNodes.containsMatch(select.where(), ExpressionNodes::hasQuery));
+                && (select.where() == null || !ExpressionNodes.containsQuery(select.where()));
     }
 }

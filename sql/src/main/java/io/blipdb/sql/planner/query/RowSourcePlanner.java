@@ -253,7 +253,7 @@ public final class RowSourcePlanner {
      * @param repeatableReads the table of each subquery that is known to do so
      */
     public boolean areSubqueriesRepeatable(Predicate<Table> isChanged, List<Table> repeatableReads) {
-        return state.getBlockCount() == 1
+        return !hasSubqueries()
                 || (!hasVolatileCondition
                         && state.getStoredRelations().stream()
                                         .filter(relation -> targets.stream()
@@ -263,6 +263,10 @@ public final class RowSourcePlanner {
                                         .filter(isChanged)
                                         .count()
                                 == repeatableReads.stream().filter(isChanged).count());
+    }
+
+    public boolean hasSubqueries() {
+        return state.getBlockCount() > 1;
     }
 
     /** Returns whether the statement assigns a user variable between its rows. */

@@ -61,6 +61,8 @@ final class DeletePlanner {
                 delete.limit() == null ? RowLimit.UNLIMITED : QueryBinder.bindLimit(delete.limit(), context),
                 delete.ignore(),
                 returning,
+                !delete.targets().isEmpty(),
+                planner.hasSubqueries(),
                 new EvaluationOrders(
                                 context,
                                 targets.stream()

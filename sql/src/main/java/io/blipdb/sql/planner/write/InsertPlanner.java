@@ -200,6 +200,7 @@ final class InsertPlanner {
                 duplicateHandling,
                 duplicateUpdate,
                 returning,
+                planner.hasSubqueries(),
                 planner.plan(null, List.of(), null).frameSize());
     }
 

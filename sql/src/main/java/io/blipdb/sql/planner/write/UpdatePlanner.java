@@ -13,6 +13,7 @@ import io.blipdb.sql.executor.write.AutoIncrementColumn;
 import io.blipdb.sql.executor.write.DeltaUpdateStatement;
 import io.blipdb.sql.executor.write.EvaluationOrder;
 import io.blipdb.sql.executor.write.RowUpdate;
+import io.blipdb.sql.executor.write.UpdateFoundRows;
 import io.blipdb.sql.executor.write.UpdateStatement;
 import io.blipdb.sql.executor.write.UpdateStatement.Target;
 import io.blipdb.sql.executor.write.delta.DeltaDetector;
@@ -72,12 +73,10 @@ final class UpdatePlanner {
                         assignmentsReadTarget,
                         uses.countFunctionCalls() > assignedCallCount,
                         () -> selectsRowsFirst(update, targets.getFirst(), planner));
-        UpdateStatement statement = new UpdateStatement(rows, List.copyOf(targets), joined, update.ignore(), order);
-        return joined
-                        || context.usesPrograms()
-                        || planner.getTables().getFirst().getView() != null
-                ? statement
-                : addDeltaForm(statement, update, context);
+        boolean isView = planner.getTables().getFirst().getView() != null;
+        var foundRows = new UpdateFoundRows(update, targets.getFirst().getTable(), joined, isView);
+        var statement = new UpdateStatement(rows, List.copyOf(targets), joined, update.ignore(), order, foundRows);
+        return joined || context.usesPrograms() || isView ? statement : addDeltaForm(statement, update, context);
     }
 
     /**

@@ -208,7 +208,13 @@ public record Plan(
     }
 
     public boolean readsOnlyMetadata() {
-        return syntax instanceof ShowStatement || syntax instanceof SchemaStatement.MaintainTable;
+        return syntax instanceof ShowStatement
+                || syntax instanceof SchemaStatement.MaintainTable
+                || callsFunctionsWithoutTables();
+    }
+
+    public boolean callsFunctionsWithoutTables() {
+        return executable instanceof ProgramUsingStatement statement && !statement.usesTables() && !isCall();
     }
 
     /** Returns whether the result depends on accounts or schema objects, although no snapshot proves them current. */

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that can run stored programs. It declares their effects as its own. */
 record ProgramUsingStatement(
-        ExecutableStatement statement, boolean writesData, boolean generatesIds, boolean queriesWrittenTable)
+        ExecutableStatement statement,
+        boolean usesTables,
+        boolean writesData,
+        boolean generatesIds,
+        boolean queriesWrittenTable)
         implements ExecutableStatement {
     static ExecutableStatement of(
             ExecutableStatement statement,
@@ -25,6 +29,7 @@ record ProgramUsingStatement(
                 ? statement
                 : new ProgramUsingStatement(
                         statement,
+                        effects.usesTables() || statement.getKind() != Kind.LOCAL,
                         effects.writesData(),
                         effects.generatesIds(),
                         effects.queriesWrittenTable(tableUses.stream()

@@ -59,7 +59,7 @@ public final class DeltaDetector {
                 || update.assignments().stream().anyMatch(assignment -> needsStatementScope(assignment.value()))) {
             return null;
         }
-        List<ExpressionNode> conditions = new ArrayList<>(splitConjuncts(where));
+        List<ExpressionNode> conditions = new ArrayList<>(ExpressionNodes.splitConjuncts(where));
         Limit limit = update.limit();
         if (limit != null) {
             // A delta changes one row, so every limit but 0 admits it.
@@ -135,7 +135,7 @@ public final class DeltaDetector {
     }
 
     private boolean addCheck(CheckConstraint check) {
-        return splitConjuncts(SqlParser.parseExpression(check.expression())).stream()
+        return ExpressionNodes.splitConjuncts(SqlParser.parseExpression(check.expression())).stream()
                 .filter(this::readsChangedColumn)
                 .allMatch(analyzer::addCondition);
     }
@@ -155,13 +155,5 @@ public final class DeltaDetector {
             case ScalarSubquery _, Exists _, InSubquery _, QuantifiedComparison _, DefaultValue _ -> true;
             default -> false;
         });
-    }
-
-    private static List<ExpressionNode> splitConjuncts(ExpressionNode condition) {
-        return condition instanceof Logical logical && logical.operator() == LogicalOperator.AND
-                ? logical.operands().stream()
-                        .flatMap(operand -> splitConjuncts(operand).stream())
-                        .toList()
-                : List.of(condition);
     }
 }
