@@ -9,7 +9,7 @@ The lock table had seven gates, and its next rules would have added a third set.
 ## Decision
 
 A node serves clients only at its own version. Below it, it votes and applies by the released rules, which live in `replication.upgrade`. Version 5 starts once the view holds only
-upgraded members. The price is a pause, and a time in which fewer members serve. [Operations](../docs/operations.md#upgrades) has the procedure.
+upgraded members. The price is a pause, and a time in which fewer members serve. [Operations](../docs/upgrades.md) has the procedure.
 
 ## Freezing the lock table
 
