@@ -15,6 +15,8 @@
     <appender-ref ref="stderr"/>
   </appender>
   <logger name="org.mariadb" level="OFF"/>
+  <!-- It warns on a machine with only a loopback interface, although its random channel ids serve as well. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <!-- `node start` raises io.blipdb to INFO. -->
   <root level="WARN">
     <appender-ref ref="async"/>

@@ -32,6 +32,11 @@ public final class LoadGenerator implements AutoCloseable {
         threads.forEach(thread -> thread.startArrivals(startNanos, ramp));
     }
 
+    /** Replaces {@link LoadOptions#writeRate} for the later arrivals of an open loop. */
+    public void setWriteRate(double writeRate) {
+        threads.forEach(thread -> thread.setWriteRate(writeRate));
+    }
+
     /** Returns the current time on the scale of {@link WriteSample#arrivalMillis}. */
     public long getElapsedMillis() {
         return (System.nanoTime() - startNanos) / 1_000_000;

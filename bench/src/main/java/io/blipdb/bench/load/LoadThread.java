@@ -25,6 +25,7 @@ final class LoadThread implements AutoCloseable {
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final int poolSize;
+    private double writeRate;
     private long startNanos;
     private long nextArrivalNanos;
     private long rampNanos;
@@ -37,6 +38,7 @@ final class LoadThread implements AutoCloseable {
         this.options = options;
         this.workload = workload;
         this.random = random;
+        writeRate = options.writeRate();
         int nodeCount = target.endpoints().size();
         for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
             if (options.threadCount() % nodeCount != 0 || threadIndex % nodeCount == nodeIndex) {
@@ -66,6 +68,10 @@ final class LoadThread implements AutoCloseable {
                 dispatchDueRequests();
             }
         });
+    }
+
+    void setWriteRate(double newWriteRate) {
+        connector.getEventLoop().execute(() -> writeRate = newWriteRate);
     }
 
     /** Ends the arrivals; the future completes once no request is outstanding. */
@@ -99,9 +105,8 @@ final class LoadThread implements AutoCloseable {
 
     private void dispatchDueRequests() {
         long nowNanos = System.nanoTime();
-        double writeRate =
-                options.writeRate() * Math.clamp((nowNanos - startNanos) / (rampNanos + 1.0), INITIAL_RATE_FRACTION, 1);
-        double meanGapNanos = 1e9 * options.threadCount() / (writeRate * (1 + options.readsPerWrite()));
+        double rampFraction = Math.clamp((nowNanos - startNanos) / (rampNanos + 1.0), INITIAL_RATE_FRACTION, 1);
+        double meanGapNanos = 1e9 * options.threadCount() / (rampFraction * writeRate * (1 + options.readsPerWrite()));
         while (!stopping && nextArrivalNanos <= nowNanos) {
             recorder.recordDispatchLag(System.nanoTime() - nextArrivalNanos);
             dispatchRequest(nextArrivalNanos, pools.get(random.nextInt(pools.size())));

@@ -22,7 +22,10 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
     private static final int CLUSTER_SIZE = 5;
 
-    @Option(names = "--rate", description = "Write transactions per second (default: 50 per core, at most 2,000).")
+    @Option(
+            names = "--rate",
+            description =
+                    "The most write transactions per second; the warm-up lowers it to what the machine sustains (default: 50 per core, at most 2,000).")
     private int writeRate = Math.min(2000, 50 * Runtime.getRuntime().availableProcessors());
 
     @Option(names = "--direct", description = "Connect the clients to the nodes instead of a router.")
