@@ -9,7 +9,9 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,6 +24,9 @@ public final class AuditLog implements AutoCloseable {
     /** A fixed width lets the lines of several files be merged by sorting. */
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
+
+    /** Bytes that are not UTF-8 and a truncation leave these, and a JSON parser may refuse them. */
+    private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
     private final String nodeName;
     private final Map<AuditCategory, AuditWriter> writers = new EnumMap<>(AuditCategory.class);
@@ -80,6 +85,12 @@ public final class AuditLog implements AutoCloseable {
     }
 
     private static byte[] encodeRecord(ObjectNode record) {
+        for (Map.Entry<String, JsonNode> field : record.properties()) {
+            String text = field.getValue().stringValue("");
+            if (text.chars().anyMatch(unit -> Character.isSurrogate((char) unit))) {
+                field.setValue(record.stringNode(UNPAIRED_SURROGATE.matcher(text).replaceAll("\uFFFD")));
+            }
+        }
         return Bytes.concat(MAPPER.writeValueAsBytes(record), new byte[] {'\n'});
     }
 }

@@ -25,6 +25,7 @@ public record BinaryLogAccess(Session session) {
      */
     public void startDump(
             DumpRequest.Start start, boolean follows, DumpTarget target, Consumer<@Nullable SqlException> endHandler) {
+        session.getAudit().recordBinaryLogRequest();
         Map<String, String> variables = session.getState().getUserVariables().listValues(ZoneOffset.UTC);
         String checksum = findSetting(variables, "binlog_checksum");
         String heartbeat = findSetting(variables, "heartbeat_period");

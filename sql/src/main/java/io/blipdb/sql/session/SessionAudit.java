@@ -65,6 +65,13 @@ final class SessionAudit {
         }
     }
 
+    /** The binary log shows the changes of all tables without any statement. */
+    void recordBinaryLogRequest() {
+        if (log != null) {
+            log.appendRecord(AuditCategory.LOGINS, createAccountRecord(log, "binlog_request"));
+        }
+    }
+
     /** Any thread may call it, also after the client has gone. */
     void recordFailedLogin(Login login, Throwable failure) {
         if (log != null) {

@@ -10,6 +10,10 @@ import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.storage.Directories;
 import io.blipdb.storage.memory.MemoryStore;
+import io.blipdb.sql.binlog.DumpRequest;
+import io.blipdb.sql.binlog.DumpTarget;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +45,17 @@ class SessionAuditTest {
 
         @Override
         public void close() {}
+    }
+
+    private record UnusedTarget() implements DumpTarget {
+        @Override
+        public void addEvent(byte[] event) {}
+
+        @Override
+        public void flushEvents() {}
+
+        @Override
+        public void checkOpen() {}
     }
 
     private final Path directory;
@@ -155,6 +171,31 @@ class SessionAuditTest {
         assertThat(readStatements("statements").getFirst()).isEqualTo("DO '" + text + "' -> ok 0");
         assertThat(readRecords("statements").get(2).get("truncated").asBoolean())
                 .isTrue();
+    }
+
+    /** jq stops at the first unpaired surrogate of a file. */
+    @Test
+    void truncatedOrBinaryTextHasNoUnpairedSurrogate() throws IOException {
+        String pair = Character.toString(0x1F600);
+        assertThat(database.getLoginErrorNumber(pair.repeat(300), "hidden")).isEqualTo(1045);
+        clerk.execute("DO _binary'" + (char) 0xDCFF + "'; DO 'x" + pair.repeat(9_000) + "'");
+
+        assertThat(readRecords("failed-logins").getFirst().get("user").asString())
+                .isEqualTo(pair.repeat(126) + "\uFFFD...");
+        assertThat(readStatements("statements"))
+                .containsExactly("DO _binary'\uFFFD' -> ok 0", "DO 'x" + pair.repeat(8_189) + "\uFFFD -> ok 0");
+    }
+
+    @Test
+    void requestForTheBinaryLogIsRecorded() throws IOException {
+        var end = new CompletableFuture<SqlException>();
+        clerk.runSession(session -> new BinaryLogAccess(session)
+                .startDump(new DumpRequest.AtPosition("", 4), false, new UnusedTarget(), end::complete));
+
+        assertThat(end.join().getCode()).isEqualTo(ErrorCode.SPECIFIC_ACCESS_DENIED_ERROR);
+        JsonNode record = readRecords("logins").getLast();
+        assertThat(record.get("event").asString()).isEqualTo("binlog_request");
+        assertThat(record.get("user").asString()).isEqualTo("clerk");
     }
 
     @Test
