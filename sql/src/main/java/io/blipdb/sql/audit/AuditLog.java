@@ -88,7 +88,8 @@ public final class AuditLog implements AutoCloseable {
         for (Map.Entry<String, JsonNode> field : record.properties()) {
             String text = field.getValue().stringValue("");
             if (text.chars().anyMatch(unit -> Character.isSurrogate((char) unit))) {
-                field.setValue(record.stringNode(UNPAIRED_SURROGATE.matcher(text).replaceAll("\uFFFD")));
+                field.setValue(
+                        record.stringNode(UNPAIRED_SURROGATE.matcher(text).replaceAll("\uFFFD")));
             }
         }
         return Bytes.concat(MAPPER.writeValueAsBytes(record), new byte[] {'\n'});
