@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,6 +85,14 @@ public final class CompareCommand implements Callable<Integer> {
     private int fixedWriteRate = 2000;
 
     @Option(
+            names = "--blips",
+            split = ",",
+            paramLabel = "FAULT=SECONDS",
+            description =
+                    "The faults of the workload blip, aimed at BlipDB's sequencer or another system's first node (default: NODE_ISOLATION=3).")
+    private Map<FaultType, Integer> blipSeconds = Map.of(FaultType.NODE_ISOLATION, 3);
+
+    @Option(
             names = "--duration",
             paramLabel = "SECONDS",
             description = "Measured time of a run (default: ${DEFAULT-VALUE}).")
@@ -125,62 +134,75 @@ public final class CompareCommand implements Callable<Integer> {
                 workloads.stream().noneMatch(workload -> workload.startsWith(BLIP_WORKLOAD + ":")),
                 "--workloads %s: blip takes no :COUNT",
                 workloads);
-        List<String> timedWorkloads = workloads.stream()
-                .filter(workload -> !workload.equals(BLIP_WORKLOAD))
-                .toList();
+        checkArgument(
+                blipSeconds.values().stream().allMatch(seconds -> seconds > 0),
+                "--blips %s: each duration must be positive",
+                blipSeconds);
         for (int round = 0; round < roundCount; round++) {
             for (DatabaseSystem system : systems) {
-                if (!timedWorkloads.isEmpty()) {
-                    measureThroughput(system, timedWorkloads);
-                }
-                if (workloads.contains(BLIP_WORKLOAD)) {
-                    measureBlip(system);
-                }
+                measureSystem(system);
             }
         }
         System.out.print(table.formatTable());
         return 0;
     }
 
-    private void measureThroughput(DatabaseSystem system, List<String> timedWorkloads)
-            throws IOException, SQLException, InterruptedException {
-        Duration duration = Duration.ofSeconds(durationSeconds);
+    /** Runs the workloads in their order on one new cluster. */
+    private void measureSystem(DatabaseSystem system) throws IOException, SQLException, InterruptedException {
         try (TestHosts hosts = new TestHosts(CLUSTER_SIZE, outputDirectory, CLIENT_CORE_PERCENT)) {
-            ClusterUnderTest cluster = createLauncher(system).startCluster(hosts, false);
+            ClusterUnderTest cluster =
+                    createLauncher(system).startCluster(hosts, blipSeconds.containsKey(FaultType.DISK_STALL));
             hosts.pinLoadGenerator();
             WorkloadRunner runner = new WorkloadRunner(
-                    cluster, Duration.ofSeconds(warmupSeconds), duration, fixedWriteRate, hosts.getDirectory());
-            for (String argument : timedWorkloads) {
-                String workload = parseWorkloadName(argument);
-                for (int connectionsPerNode : parseConnectionCounts(argument)) {
-                    Throughput throughput = runner.runWorkload(workload, connectionsPerNode);
-                    System.out.printf(
-                            Locale.ROOT,
-                            "%s, %s, %d connections per node: %,.0f/s%n",
-                            system,
-                            workload,
-                            connectionsPerNode,
-                            throughput.perSecond());
-                    table.addRun(workload, system.name(), connectionsPerNode, throughput);
-                    Files.writeString(outputDirectory.resolve("comparison.md"), table.formatTable());
+                    cluster,
+                    Duration.ofSeconds(warmupSeconds),
+                    Duration.ofSeconds(durationSeconds),
+                    fixedWriteRate,
+                    hosts.getDirectory());
+            for (String argument : workloads) {
+                if (argument.equals(BLIP_WORKLOAD)) {
+                    measureBlips(system, hosts, cluster);
+                } else {
+                    measureThroughput(system, runner, argument);
                 }
             }
         }
     }
 
-    private void measureBlip(DatabaseSystem system) throws IOException, SQLException, InterruptedException {
+    private void measureThroughput(DatabaseSystem system, WorkloadRunner runner, String argument)
+            throws IOException, SQLException, InterruptedException {
+        String workload = parseWorkloadName(argument);
+        for (int connectionsPerNode : parseConnectionCounts(argument)) {
+            Throughput throughput = runner.runWorkload(workload, connectionsPerNode);
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s, %s, %d connections per node: %,.0f/s, p99 %.1f ms, %.1f server cores, %.1f client cores%n",
+                    system,
+                    workload,
+                    connectionsPerNode,
+                    throughput.perSecond(),
+                    throughput.p99Millis(),
+                    throughput.cpuUsage().serverCores(),
+                    throughput.cpuUsage().clientCores());
+            table.addRun(workload, system.name(), connectionsPerNode, throughput);
+            Files.writeString(outputDirectory.resolve("comparison.md"), table.formatTable());
+        }
+    }
+
+    private void measureBlips(DatabaseSystem system, TestHosts hosts, ClusterUnderTest cluster)
+            throws IOException, SQLException, InterruptedException {
         FaultRun run = new FaultRun(
                 createLauncher(system),
                 CLUSTER_SIZE,
-                LoadOptions.forRate(fixedWriteRate, 1),
+                LoadOptions.forRate(fixedWriteRate, 1).withThreadsPerNode(CLUSTER_SIZE),
                 0,
                 Duration.ofSeconds(warmupSeconds),
                 FaultRun.STANDARD_OBSERVATION,
                 outputDirectory);
-        blipRuns.add(run.runBlips(
-                system.name(),
-                List.of(new Blip(FaultType.NODE_ISOLATION, Blip.TargetRole.SEQUENCER, 3000)),
-                System.out));
+        List<Blip> blips = blipSeconds.entrySet().stream()
+                .map(entry -> new Blip(entry.getKey(), Blip.TargetRole.SEQUENCER, 1000L * entry.getValue()))
+                .toList();
+        blipRuns.add(run.runBlips(hosts, cluster, system.name(), blips, FaultRun.NO_LOAD_LIMIT, System.out));
         System.out.println(system + "\n" + MatrixTable.formatTable(List.of(blipRuns.getLast())));
         Files.writeString(outputDirectory.resolve("blip.svg"), TimelinePlot.renderSvg(blipRuns));
     }

@@ -38,7 +38,7 @@ final class WorkloadRunner {
     private static final List<String> SYSBENCH_WORKLOADS =
             List.of("oltp_write_only", "oltp_update_non_index", "oltp_read_write", "oltp_point_select");
     static final List<String> WORKLOADS = Stream.of(
-                    List.of("onsale", "onsale_fixed_rate"),
+                    List.of("onsale", "onsale_procedures", "onsale_fixed_rate"),
                     SYSBENCH_WORKLOADS,
                     Arrays.stream(SalePattern.values())
                             .map(pattern -> pattern.name().toLowerCase(Locale.ROOT))
@@ -67,14 +67,15 @@ final class WorkloadRunner {
     Throughput runWorkload(String workload, int connectionsPerNode)
             throws IOException, SQLException, InterruptedException {
         if (workload.startsWith("onsale")) {
-            return runOnSale(workload.equals("onsale"), connectionsPerNode);
+            return runOnSale(
+                    !workload.equals("onsale_fixed_rate"), workload.equals("onsale_procedures"), connectionsPerNode);
         }
         return SYSBENCH_WORKLOADS.contains(workload)
                 ? runSysbench(workload, connectionsPerNode)
                 : runHotSale(SalePattern.valueOf(workload.toUpperCase(Locale.ROOT)), connectionsPerNode);
     }
 
-    private Throughput runOnSale(boolean closedLoop, int connectionsPerNode)
+    private Throughput runOnSale(boolean closedLoop, boolean usesProcedures, int connectionsPerNode)
             throws IOException, SQLException, InterruptedException {
         PrintStream discard = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
         LoadOptions options = new LoadOptions(
@@ -86,6 +87,9 @@ final class WorkloadRunner {
                 1);
         try (OnSale onSale =
                 OnSale.loadData(cluster.clientTarget(), options, warmup.plus(duration), 20_000_000, discard)) {
+            if (usesProcedures) {
+                onSale.useProcedures();
+            }
             LoadGenerator generator = onSale.startLoad(warmup);
             Thread.sleep(warmup);
             CpuMeter meter = new CpuMeter(cluster);

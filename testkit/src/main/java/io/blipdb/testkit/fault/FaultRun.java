@@ -34,59 +34,73 @@ public record FaultRun(
     /** The observation with which blip p99 is defined. */
     public static final Duration STANDARD_OBSERVATION = Duration.ofSeconds(10);
 
+    public static final Duration NO_LOAD_LIMIT = Duration.ofMillis(Long.MAX_VALUE);
+
     /** How long a blip is delayed while requests from before it are still queued, which would count toward it. */
     private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(20);
 
     public FaultRunResult runBlips(String title, List<Blip> blips, PrintStream output)
             throws IOException, SQLException, InterruptedException {
-        return runBlips(title, blips, Duration.ofMillis(Long.MAX_VALUE), output);
+        return runBlips(title, blips, NO_LOAD_LIMIT, output);
     }
 
     /** Injects the first of {@code blips}, and as many of the next as certainly end within {@code loadLimit}. */
     public FaultRunResult runBlips(String title, List<Blip> blips, Duration loadLimit, PrintStream output)
             throws IOException, SQLException, InterruptedException {
-        Duration duration = Comparators.max(
-                computeMaximumDuration(blips.subList(0, 1)), Comparators.min(loadLimit, computeMaximumDuration(blips)));
         try (TestHosts hosts = new TestHosts(nodeCount, workDirectory)) {
             ClusterUnderTest cluster =
                     launcher.startCluster(hosts, blips.stream().anyMatch(blip -> blip.fault() == FaultType.DISK_STALL));
             hosts.pinLoadGenerator();
-            OnSale onSale = OnSale.loadData(cluster.clientTarget(), load, duration, historyBytes, output);
-            hosts.registerTeardown(onSale::close);
-            LoadGenerator generator = onSale.startLoad(warmup.multipliedBy(3).dividedBy(4));
-            Thread.sleep(warmup);
-            BlipInjector injector = new BlipInjector(
-                    cluster,
-                    (fault, targetIndex) -> startFault(hosts, cluster, fault, targetIndex),
-                    generator,
-                    new SplittableRandom(load.seed()));
-            List<InjectedBlip> injected = new ArrayList<>();
-            for (Blip blip : blips) {
-                if (!injected.isEmpty()
-                        && generator.getElapsedMillis()
-                                > loadLimit.minus(computeMaximumDuration(blip)).toMillis()) {
-                    break;
-                }
-                long waitedMillis = waitForEmptyBacklog(generator);
-                output.println("Injecting " + blip.formatLabel() + " after waiting " + waitedMillis
-                        + " ms for queued requests");
-                injected.add(injector.injectBlip(blip, observation.toMillis()));
-            }
-            long endMillis = generator.getElapsedMillis();
-            OnSaleResult result = onSale.verifyNodes(generator.stop(), cluster.target());
-            result.printSummary(output);
-            List<BlipMeasurement> measurements = injected.stream()
-                    .map(blip -> BlipMeasurement.compute(
-                            blip, observation.toMillis(), result.load().streamWrites()))
-                    .toList();
-            return new FaultRunResult(
-                    title,
-                    measurements,
-                    result.getFailedRequestCount(),
-                    result.getViolationCount(),
-                    result.findingExamples(),
-                    LatencyTimeline.compute(injected, endMillis, result.load().streamWrites()));
+            return runBlips(hosts, cluster, title, blips, loadLimit, output);
         }
+    }
+
+    /** Injects {@code blips} into a cluster that already runs on {@code hosts}. */
+    public FaultRunResult runBlips(
+            TestHosts hosts,
+            ClusterUnderTest cluster,
+            String title,
+            List<Blip> blips,
+            Duration loadLimit,
+            PrintStream output)
+            throws IOException, SQLException, InterruptedException {
+        Duration duration = Comparators.max(
+                computeMaximumDuration(blips.subList(0, 1)), Comparators.min(loadLimit, computeMaximumDuration(blips)));
+        OnSale onSale = OnSale.loadData(cluster.clientTarget(), load, duration, historyBytes, output);
+        hosts.registerTeardown(onSale::close);
+        LoadGenerator generator = onSale.startLoad(warmup.multipliedBy(3).dividedBy(4));
+        Thread.sleep(warmup);
+        BlipInjector injector = new BlipInjector(
+                cluster,
+                (fault, targetIndex) -> startFault(hosts, cluster, fault, targetIndex),
+                generator,
+                new SplittableRandom(load.seed()));
+        List<InjectedBlip> injected = new ArrayList<>();
+        for (Blip blip : blips) {
+            if (!injected.isEmpty()
+                    && generator.getElapsedMillis()
+                            > loadLimit.minus(computeMaximumDuration(blip)).toMillis()) {
+                break;
+            }
+            long waitedMillis = waitForEmptyBacklog(generator);
+            output.println(
+                    "Injecting " + blip.formatLabel() + " after waiting " + waitedMillis + " ms for queued requests");
+            injected.add(injector.injectBlip(blip, observation.toMillis()));
+        }
+        long endMillis = generator.getElapsedMillis();
+        OnSaleResult result = onSale.verifyNodes(generator.stop(), cluster.target());
+        result.printSummary(output);
+        List<BlipMeasurement> measurements = injected.stream()
+                .map(blip -> BlipMeasurement.compute(
+                        blip, observation.toMillis(), result.load().streamWrites()))
+                .toList();
+        return new FaultRunResult(
+                title,
+                measurements,
+                result.getFailedRequestCount(),
+                result.getViolationCount(),
+                result.findingExamples(),
+                LatencyTimeline.compute(injected, endMillis, result.load().streamWrites()));
     }
 
     /** Starts {@code fault}; closing the result heals it. */
