@@ -46,6 +46,17 @@ class SlowHostTest {
         assertThat(group.getStatus().epoch()).isEqualTo(before.epoch());
     }
 
+    @Test
+    void sequencerStaysIfEveryHostStallsIndependently() {
+        for (int memberId = 0; memberId < 5; memberId++) {
+            group.slowMember(memberId, 5);
+        }
+
+        group.runForMillis(8000);
+
+        assertThat(group.getStatus().epoch()).isEqualTo(before.epoch());
+    }
+
     /** Runs for 7.2 s, with stalls that are too short for a suspicion. */
     private void runWithShortStalls(List<Integer> memberIds) {
         for (int index = 0; index < 300; index++) {

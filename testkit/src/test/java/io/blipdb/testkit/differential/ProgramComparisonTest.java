@@ -1,5 +1,6 @@
 package io.blipdb.testkit.differential;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +24,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(300)
 class ProgramComparisonTest {
     private static final String OPTIONS = "jdbcCompliantTruncation=false&useAffectedRows=true";
+
+    private static final int DEFAULT_SEED_COUNT = 60;
+
+    /** One entry for each generated write of the default seeds that has a form which docs/stored-programs.md lists as refused. */
+    private static final List<Integer> SEEDS_OF_REFUSED_WRITES = List.of(
+            4, 6, 8, 8, 14, 15, 17, 20, 20, 21, 21, 25, 27, 29, 31, 34, 35, 35, 36, 37, 39, 40, 44, 45, 51, 52, 53, 54, 55);
 
     @AutoClose
     private static ServerComparison servers;
@@ -49,13 +56,9 @@ class ProgramComparisonTest {
         return getSeeds().mapToObj(ProgramGenerator::generateScript);
     }
 
-    static Stream<ProgramScript> generateWriteScripts() {
-        return getSeeds().mapToObj(ProgramWriteGenerator::generateScript);
-    }
-
-    private static LongStream getSeeds() {
+    static LongStream getSeeds() {
         long firstSeed = Long.getLong("blipdb.firstProgramSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("blipdb.programSeedCount", 60));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("blipdb.programSeedCount", DEFAULT_SEED_COUNT));
     }
 
     @ParameterizedTest
@@ -75,10 +78,16 @@ class ProgramComparisonTest {
 
     /** MySQL does not get the statements that the node has refused, so those must have changed nothing. */
     @ParameterizedTest
-    @MethodSource("generateWriteScripts")
-    void generatedWritesBehaveAsInMySqlOrAreRefused(ProgramScript script) throws Exception {
+    @MethodSource("getSeeds")
+    void generatedWritesBehaveAsInMySqlOrAreRefused(long seed) throws Exception {
+        ProgramScript script = ProgramWriteGenerator.generateScript(seed);
         String transcript = servers.runOnNode(OPTIONS, script::runStatements);
         ProgramScript accepted = script.removeRefusedStatements(transcript);
+        if (seed <= DEFAULT_SEED_COUNT) {
+            assertThat(script.statements().size() - accepted.statements().size())
+                    .as("the refusals in %s", transcript)
+                    .isEqualTo(Collections.frequency(SEEDS_OF_REFUSED_WRITES, Math.toIntExact(seed)));
+        }
         String acceptedTranscript = transcript.replaceAll("error 1235 .*\n", "");
         assertThat(
                         accepted
