@@ -170,9 +170,12 @@ final class SessionAudit {
         return open;
     }
 
-    /** A client takes an error of COMMIT for the end of its transaction, and an operator has to be able to free a full disk. */
-    private static boolean runsDespiteWriteError(StatementRequest request) {
-        return switch (request.getPlan().syntax()) {
+    /**
+     * A full disk must not stop the changes of a user who is not audited. A client takes an error of COMMIT for the end of its
+     * transaction, and an operator has to be able to free the disk.
+     */
+    private boolean runsDespiteWriteError(StatementRequest request) {
+        return !isUserAudited() || switch (request.getPlan().syntax()) {
             case SchemaStatement.DropTable _, SchemaStatement.DropDatabase _, SchemaStatement.TruncateTable _ -> true;
             default -> request.onlyEndsTransaction();
         };

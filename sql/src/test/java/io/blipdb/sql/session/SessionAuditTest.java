@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -206,7 +207,7 @@ class SessionAuditTest {
 
         assertThat(clerk.getErrorNumber("DELETE FROM seat")).isEqualTo(1026);
         assertThat(clerk.getErrorNumber("COMMIT")).isZero();
-        assertThat(root.getErrorNumber("RENAME TABLE seat TO sale")).isEqualTo(1026);
+        assertThat(clerk.getErrorNumber("RENAME TABLE seat TO sale")).isEqualTo(1026);
         assertThat(database.connect().query("SELECT id FROM seat")).containsExactly("1");
         assertThat(clerk.getErrorNumber("DROP TABLE seat")).isZero();
 
@@ -216,6 +217,25 @@ class SessionAuditTest {
         }
         assertThat(readStatements("statements")).contains("DELETE FROM seat -> error 1026", "COMMIT -> ok 0");
         assertThat(readStatements("changes")).contains("DROP TABLE seat -> ok 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seat DROP COLUMN sold",
+                "DROP USER clerk",
+                "REVOKE ALL ON test.* FROM clerk",
+                "SET GLOBAL read_only = ON"
+            })
+    void unwritableLogPostponesTheRecordOfAChangeByAnUnauditedUser(String sql) throws IOException {
+        Files.move(directory, directory.resolveSibling("saved"));
+        Files.createFile(directory);
+
+        assertThat(root.getErrorNumber(sql)).isZero();
+
+        Files.delete(directory);
+        root.execute("FLUSH PRIVILEGES");
+        assertThat(readStatements("changes")).contains(sql + " -> ok 0");
     }
 
     /** Returns each statement's text and outcome. */
