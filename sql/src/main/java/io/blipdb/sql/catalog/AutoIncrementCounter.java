@@ -1,5 +1,6 @@
 package io.blipdb.sql.catalog;
 
+import java.util.List;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.ColumnMask;
@@ -23,5 +24,17 @@ public final class AutoIncrementCounter {
     /** Returns the counter after a column of {@code type} has taken {@code usedValue}. It stops at the maximum. */
     public static long advancePast(long nextValue, long usedValue, SqlType type) {
         return usedValue < 0 && !type.unsigned() ? nextValue : UnsignedLongs.max(nextValue, usedValue, usedValue + 1);
+    }
+
+    /** Returns whether the counter of a table with {@code oldColumns} is valid for {@code newColumns}. */
+    public static boolean canContinue(List<Column> oldColumns, List<Column> newColumns) {
+        return listSlots(oldColumns).containsAll(listSlots(newColumns));
+    }
+
+    private static List<Integer> listSlots(List<Column> columns) {
+        return columns.stream()
+                .filter(Column::isAutoIncrement)
+                .map(Column::slot)
+                .toList();
     }
 }

@@ -67,14 +67,18 @@ public record TableDefinition(
     }
 
     public TableDefinition withColumns(List<Column> newColumns) {
-        return withContents(newColumns, triggers);
+        return withContents(newColumns, triggers, autoIncrementId);
     }
 
     public TableDefinition withTriggers(List<Trigger> newTriggers) {
-        return withContents(columns, newTriggers);
+        return withContents(columns, newTriggers, autoIncrementId);
     }
 
-    private TableDefinition withContents(List<Column> newColumns, List<Trigger> newTriggers) {
+    public TableDefinition withAutoIncrementId(int newAutoIncrementId) {
+        return withContents(columns, triggers, newAutoIncrementId);
+    }
+
+    private TableDefinition withContents(List<Column> newColumns, List<Trigger> newTriggers, int newAutoIncrementId) {
         return new TableDefinition(
                 name,
                 newColumns,
@@ -84,7 +88,7 @@ public record TableDefinition(
                 collation,
                 comment,
                 nextSlot,
-                autoIncrementId,
+                newAutoIncrementId,
                 creationEpochSecond,
                 pendingChange,
                 collationVersion,

@@ -58,7 +58,7 @@ final class AlterTableStatement {
             }
         }
         // Like MySQL, the statement reports its rows only for a table copy.
-        record PendingChange(int id, boolean reportsRows) {}
+        record PendingChange(SchemaChange change, int oldCounterId, boolean reportsRows) {}
         Optional<PendingChange> pendingChange = computeEditAfterRowLocks(context, editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
@@ -76,8 +76,9 @@ final class AlterTableStatement {
             checkAlgorithm(statement, table, change.target(), SchemaChanges.visitsRows(editor, table, change));
             return isPending
                     ? Optional.of(new PendingChange(
-                            change.id(),
-                            MySqlCopies.copiesTable(
+                            change,
+ table.getDefinition().autoIncrementId(),
+                           MySqlCopies.copiesTable(
                                     table,
                                     new Table(change.target()),
                                     actions,
@@ -85,16 +86,29 @@ final class AlterTableStatement {
                     : Optional.empty();
         });
         long rowCount = pendingChange
-                .map(change -> {
+                .map(pending -> {
                     long visitedCount = SchemaChanges.finishChange(
                             context.disableInterruption().transactions(),
-                            change.id(),
+                            pending.change().id(),
                             context.loadProbe(),
                             () -> checkInterruption(context));
-                    return change.reportsRows() ? visitedCount : 0;
+                    warnOfKeptCounter(pending.change(), pending.oldCounterId(), context);
+                    return pending.reportsRows() ? visitedCount : 0;
                 })
                 .orElse(0L);
         context.sink().setUpdateResult(rowCount, rowCount, 0, "Records: " + rowCount + "  Duplicates: 0  Warnings: 0");
+    }
+
+    private static void warnOfKeptCounter(SchemaChange change, int oldCounterId, DefinitionContext context) {
+        Table table = context.transactions().cache().getLocalCatalog().findTable(change.newName());
+        if (change.target().autoIncrementId() != oldCounterId
+                && table != null
+                && table.getDefinition().autoIncrementId() == oldCounterId) {
+            context.session()
+                    .addWarning(
+                            ErrorCode.UNKNOWN_ERROR,
+                            "AUTO_INCREMENT was not lowered, because a node that did not reply may have generated higher ids");
+        }
     }
 
     /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */

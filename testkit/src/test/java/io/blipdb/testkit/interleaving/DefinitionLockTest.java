@@ -105,9 +105,10 @@ class DefinitionLockTest {
 
             CompletableFuture<Response> reset = changer.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 1");
             blipCluster.runInRealTime(reset::isDone, Duration.ofSeconds(5));
-            if (reset.isDone()) {
-                blipCluster.executeStatement(changer, insert);
-            }
+            assertThat(reset).as("the reset during the blip").isDone();
+            assertThat(blipCluster.executeStatement(changer, "SHOW WARNINGS").listKeys())
+                    .containsExactly("Warning");
+            blipCluster.executeStatement(changer, insert);
             heal.run();
 
             assertThat(blipCluster.tryStatement(inserter, "COMMIT"))
@@ -118,7 +119,33 @@ class DefinitionLockTest {
             assertThat(blipCluster
                             .executeStatement(changer, "SELECT id FROM shop.sale")
                             .listKeys())
-                    .containsExactly("1", "2", "3");
+                    .containsExactly("1", "2", "3", "4");
+        }
+    }
+
+    @Test
+    void counterThatIsKeptForASilentNodeSkipsToTheRequestedValue() {
+        String insert = "INSERT INTO shop.sale () VALUES ()";
+        try (var blipCluster = new SqlCluster(1, UnaryOperator.identity(), Duration.ofSeconds(10))) {
+            SimulatedConnection changer = blipCluster.openConnection(1);
+            // Ids above 32 come from a range that the node has reserved.
+            blipCluster.executeScript(
+                    changer,
+                    "CREATE DATABASE shop; CREATE TABLE shop.sale (id INT AUTO_INCREMENT PRIMARY KEY)"
+                            + ("; " + insert).repeat(100));
+            var _ = blipCluster.isolateNode(0);
+
+            CompletableFuture<Response> reset = changer.submitStatement("ALTER TABLE shop.sale AUTO_INCREMENT = 103");
+            blipCluster.runInRealTime(reset::isDone, Duration.ofSeconds(5));
+
+            assertThat(reset).as("the reset during the blip").isDone();
+            assertThat(blipCluster.executeStatement(changer, "SHOW WARNINGS").listKeys())
+                    .containsExactly("Warning");
+            blipCluster.executeStatement(changer, insert);
+            assertThat(blipCluster
+                            .executeStatement(changer, "SELECT MAX(id) FROM shop.sale")
+                            .listKeys())
+                    .containsExactly("103");
         }
     }
 

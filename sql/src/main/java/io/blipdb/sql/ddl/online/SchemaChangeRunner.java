@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -42,6 +43,8 @@ import org.slf4j.LoggerFactory;
 final class SchemaChangeRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeRunner.class);
     private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration WEAK_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
     private final CatalogTransactions transactions;
     private final int groupId;
@@ -246,12 +249,10 @@ final class SchemaChangeRunner {
                         editor.putTable(new Table(change.target()));
                     } else {
                         checkNewNameUnlocked(editor.getOriginalCatalog(), table, change);
-                        if (!areIdsLocked
-                                && SchemaChanges.lowersCounter(
-                                        editor.getTransaction(), table, new Table(change.target()))) {
-                            throw new PendingChangeException();
-                        }
-                        SchemaChanges.publishTarget(editor, table, change);
+                        TableDefinition target = areIdsLocked
+                                ? change.target()
+                                : SchemaChanges.preventLowering(editor.getTransaction(), table, change.target());
+                        SchemaChanges.publishTarget(editor, table, new Table(target), change);
                     }
                     editor.getTransaction().delete(CatalogKeys.encodeProgressKey(change.id()));
                 });
@@ -259,7 +260,7 @@ final class SchemaChangeRunner {
 
     /**
      * A node that has applied a pending counter has requested the weak locks of its earlier ids, and awaits those of later ones.
-     * Until then it may have ids of which no lock tells, so lowering the counter waits for the end of its blip.
+     * Until then it may have ids of which no lock tells, so the counter must not be lowered.
      */
     private boolean tryAwaitWeakLocks() {
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -267,7 +268,7 @@ final class SchemaChangeRunner {
                         .noneMatch(SchemaChange::replacesCounter)
                 || CatalogPropagation.tryAwaitMembers(transactions.manager(), interval -> {
                     Uninterruptibles.sleepUninterruptibly(interval);
-                    return stopwatch.elapsed().compareTo(RowLockWait.POLL_INTERVAL) < 0;
+                    return stopwatch.elapsed().compareTo(WEAK_LOCK_TIMEOUT) < 0;
                 });
     }
 

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.online;
 
+import io.blipdb.sql.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -43,7 +44,7 @@ public final class SchemaChanges {
         if (phase == Progress.Phase.PUBLISH
                 && !(SchemaChange.replacesCounter(changingTable)
                         && lowersCounter(editor.getTransaction(), table, new Table(change.target())))) {
-            publishTarget(editor, table, change);
+            publishTarget(editor, table, new Table(change.target()), change);
             return false;
         }
         if (change.tableLock() != null) {
@@ -94,8 +95,7 @@ public final class SchemaChanges {
         return runner.getVisitedRowCount();
     }
 
-    static void publishTarget(CatalogEditor editor, Table table, SchemaChange change) {
-        Table target = new Table(change.target());
+    static void publishTarget(CatalogEditor editor, Table table, Table target, SchemaChange change) {
         lockChangedKeys(editor, table, target);
         if (target.getDefinition().autoIncrementId() != table.getDefinition().autoIncrementId()) {
             initializeCounter(editor, table, target, change);
@@ -122,7 +122,20 @@ public final class SchemaChanges {
         }
     }
 
-    static boolean lowersCounter(Transaction transaction, Table source, Table target) {
+    /** Returns {@code target} with the counter of {@code source} if it would lower that, and skips the ids below the requested value. */
+    static TableDefinition preventLowering(Transaction transaction, Table source, TableDefinition target) {
+        Table targetTable = new Table(target);
+        if (!lowersCounter(transaction, source, targetTable)
+                || !AutoIncrementCounter.canContinue(source.getColumns(), target.columns())) {
+            return target;
+        }
+        int counterId = source.getDefinition().autoIncrementId();
+        long requestedValue = AutoIncrementCounter.readNextValue(transaction, targetTable, LockMode.PLAIN);
+        transaction.raiseMaximum(CatalogKeys.encodeHighestValueKey(counterId), requestedValue - 1);
+        return target.withAutoIncrementId(counterId);
+    }
+
+    private static boolean lowersCounter(Transaction transaction, Table source, Table target) {
         long oldValue = AutoIncrementCounter.readNextValue(transaction, source, LockMode.PLAIN);
         long requestedValue = AutoIncrementCounter.readNextValue(transaction, target, LockMode.PLAIN);
         return Long.compareUnsigned(requestedValue, oldValue) < 0;

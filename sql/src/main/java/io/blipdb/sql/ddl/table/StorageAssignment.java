@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.table;
 
+import io.blipdb.sql.catalog.AutoIncrementCounter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.blipdb.sql.catalog.Column;
@@ -69,15 +70,9 @@ final class StorageAssignment {
         if (source == null || reset) {
             return idAllocator.getAsInt();
         }
-        boolean keepsCounter = getAutoIncrementSlots(source.getColumns()).containsAll(getAutoIncrementSlots(columns));
-        return keepsCounter ? source.getDefinition().autoIncrementId() : idAllocator.getAsInt();
-    }
-
-    private static List<Integer> getAutoIncrementSlots(List<Column> columns) {
-        return columns.stream()
-                .filter(Column::isAutoIncrement)
-                .map(Column::slot)
-                .toList();
+        return AutoIncrementCounter.canContinue(source.getColumns(), columns)
+                ? source.getDefinition().autoIncrementId()
+                : idAllocator.getAsInt();
     }
 
     private boolean needsRebuild(Table table) {
