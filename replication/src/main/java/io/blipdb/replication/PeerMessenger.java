@@ -8,6 +8,9 @@ public interface PeerMessenger {
     /** Returns the other members of the view. */
     List<Integer> getPeerIds();
 
+    /** Returns false if the failure detector has found {@code memberId} silent on all routes. */
+    boolean isReachable(int memberId);
+
     void sendMessage(int memberId, byte[] payload);
 
     /** {@code handler} receives the sender's member id and the payload, and must not block. */

@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.replication.PeerMessenger;
@@ -25,6 +26,14 @@ final class GroupPeerMessenger implements PeerMessenger {
         return applier.getViewMemberIds().stream()
                 .filter(memberId -> memberId != group.getLocalMemberId())
                 .toList();
+    }
+
+    @Override
+    public boolean isReachable(int memberId) {
+        GroupStatus status = group.getStatus();
+        // A replica does not monitor the other nodes itself.
+        return status.learners().stream().anyMatch(known -> known.learner().getId() == group.getLocalMemberId())
+                || status.listAllNodes().stream().anyMatch(node -> node.member().id() == memberId && node.reachable());
     }
 
     @Override

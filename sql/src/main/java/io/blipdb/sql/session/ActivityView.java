@@ -56,8 +56,8 @@ record ActivityView(Session session, ExecutionContext context) {
             if (peerRows.silentNodeCount() > 0) {
                 context.addWarning(
                         ErrorCode.UNKNOWN_ERROR,
-                        "The result lacks the rows of %d nodes, which did not reply within %d ms"
-                                .formatted(peerRows.silentNodeCount(), ClusterActivity.REPLY_TIMEOUT.toMillis()));
+                        "The result lacks the rows of %d nodes, which did not reply"
+                                .formatted(peerRows.silentNodeCount()));
             }
         }
         rows.addAll(0, activity.listLocalRows(kind, isConfirmed));

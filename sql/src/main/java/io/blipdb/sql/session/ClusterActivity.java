@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import com.google.common.base.Stopwatch;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.collect.Lists;
@@ -23,7 +24,9 @@ import java.util.function.Consumer;
 /** Lists the sessions and statements of this node, and asks the other nodes of the view for theirs. Thread-safe. */
 final class ClusterActivity {
     /** A node that takes longer is omitted, so that a blip does not hide the others. */
-    static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
+
+    private static final long REACHABILITY_POLL_MILLIS = 10;
 
     /** Keeps a message below the group's limit, with texts of the maximum length. */
     private static final int PART_ROW_COUNT = 100;
@@ -100,7 +103,7 @@ final class ClusterActivity {
         return !messenger.getPeerIds().isEmpty();
     }
 
-    /** {@code waiter} blocks until its argument completes, or throws. */
+    /** Does not wait for an unreachable peer. {@code waiter} blocks until its argument completes, or throws. */
     PeerRows fetchPeerRows(Kind kind, boolean showsStatements, Consumer<CompletableFuture<?>> waiter) {
         long requestId = ThreadLocalRandom.current().nextLong();
         Map<Integer, Reply> replies = messenger.getPeerIds().stream()
@@ -111,9 +114,16 @@ final class ClusterActivity {
             replies.keySet()
                     .forEach(peerId ->
                             sendMessage(peerId, new Message(requestId, kind, showsStatements, 0, 0, List.of())));
-            waiter.accept(CompletableFuture.allOf(
-                            replies.values().stream().map(Reply::completion).toArray(CompletableFuture<?>[]::new))
-                    .completeOnTimeout(null, REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            replies.forEach((peerId, reply) -> {
+                while (!reply.completion().isDone()
+                        && messenger.isReachable(peerId)
+                        && stopwatch.elapsed().compareTo(REPLY_TIMEOUT) < 0) {
+                    waiter.accept(reply.completion()
+                            .copy()
+                            .completeOnTimeout(false, REACHABILITY_POLL_MILLIS, TimeUnit.MILLISECONDS));
+                }
+            });
         } finally {
             repliesByRequestId.remove(requestId);
         }

@@ -84,6 +84,11 @@ class PeerSessionsTest {
         }
 
         @Override
+        public boolean isReachable(int memberId) {
+            return true;
+        }
+
+        @Override
         public void sendMessage(int memberId, byte[] payload) {
             sentMessages.add(CatalogCodec.decodeRecord(payload, Message.class));
         }

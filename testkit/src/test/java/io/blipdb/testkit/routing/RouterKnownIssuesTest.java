@@ -1,5 +1,6 @@
 package io.blipdb.testkit.routing;
 
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +66,22 @@ class RouterKnownIssuesTest {
         assertThat(router.tryRequest(client, "SELECT price FROM shop.seat").errorNumber())
                 .as("the error after the shutdown")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "routed_process_list_waits", message = "the duration of SHOW PROCESSLIST")
+    void processListDoesNotWaitForANodeThatHasJustBecomeSilent() {
+        SimulatedClient client = router.openClient();
+        var _ = ProcessFaults.pauseNode(cluster.getNodes().getNode((findNodeId(client) + 1) % NODE_COUNT));
+        long startNanos = scheduler.getNowNanos();
+        router.executeRequest(client, "SHOW VARIABLES LIKE 'autocommit'");
+        long localNanos = scheduler.getNowNanos() - startNanos;
+
+        router.executeRequest(client, "SHOW PROCESSLIST");
+
+        assertThat(scheduler.getNowNanos() - startNanos - localNanos)
+                .as("the duration of SHOW PROCESSLIST")
+                .isLessThanOrEqualTo(2 * localNanos);
     }
 
     @Test
