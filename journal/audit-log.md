@@ -18,3 +18,6 @@ Records are written where a statement is planned, not where a request arrives, s
 
 `COMMIT` waits for its record but ignores a failure: a driver takes any error of it for a rollback, while the transaction would still be open.
 So do `DROP` and `TRUNCATE`, which at first were refused too, although they are how an operator frees a full disk.
+
+That exemption was too narrow: on a full volume, dropping an index or an account and `read_only = ON` had worked without the log. Now only the users in `blipdb_audit_users` are refused.
+Preallocated space was rejected, because it ends too, and a node that starts without a free inode cannot create it. The cost is that a crash while the log is unwritable loses those records.

@@ -31,3 +31,18 @@ Asking every node for the ids of its open transactions was rejected: a routed tr
 **Cost of that round.** At first every insert of generated keys took the lock. `SimulatedFlowControlTest` noticed: beside a transaction of 128 MiB, the slowest small one took 37 to 120 ms in ten seeds
 (median 71), against 32 to 78 (median 40) before, because it passed the log twice. A table without any key has no counter that DDL can lower, so its inserts take no lock again, and those are what the simulator sends.
 A transaction's first insert with `AUTO_INCREMENT` and no other index still pays the round. Only a lock that is sent but not awaited would remove it.
+
+## A silent node
+
+Since that lock is [weak](../weak-locks.md), a silent node may have generated an id of which no lock tells.
+
+| Option | Verdict |
+|---|---|
+| Lower the counter after 1 s | The open insert shares its id with a later one, and gets 1213 in a blip. |
+| Wait until the node replies or is evicted | Correct, but a minority's fault stops a statement that needs none of its rows. The commit "Let lowering AUTO_INCREMENT wait for a silent node" has it. |
+| Start a new counter above the old reservations | Not built. A replay takes its ids only from the same counter, so the insert would get 1213. |
+| After 1 s keep the old counter, record the requested value like an explicit id, and warn | Chosen. Ids may have gaps anyway. |
+
+A statement that also makes another column `AUTO_INCREMENT` takes a new counter without the wait, since the old ids belong to the former column.
+
+**Tests.** `autoIncrementResetSkipsTheIdOfATransactionOnASilentNode` and `counterThatIsKeptForASilentNodeSkipsToTheRequestedValue`.

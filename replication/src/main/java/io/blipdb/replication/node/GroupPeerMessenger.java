@@ -1,8 +1,8 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
+import io.blipdb.group.GroupStatus;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.apply.Applier;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.blipdb.sql.catalog;
 
-import java.util.List;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.type.SqlType;
+import java.util.List;
 
 /** Reads and writes the lowest AUTO_INCREMENT value of a table that no node has reserved. The value is unsigned. */
 public final class AutoIncrementCounter {

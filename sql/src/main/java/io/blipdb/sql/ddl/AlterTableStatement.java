@@ -77,8 +77,8 @@ final class AlterTableStatement {
             return isPending
                     ? Optional.of(new PendingChange(
                             change,
- table.getDefinition().autoIncrementId(),
-                           MySqlCopies.copiesTable(
+                            table.getDefinition().autoIncrementId(),
+                            MySqlCopies.copiesTable(
                                     table,
                                     new Table(change.target()),
                                     actions,

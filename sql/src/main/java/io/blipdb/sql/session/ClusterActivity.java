@@ -1,8 +1,8 @@
 package io.blipdb.sql.session;
 
-import com.google.common.base.Stopwatch;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.sql.catalog.CatalogCodec;

@@ -175,10 +175,12 @@ final class SessionAudit {
      * transaction, and an operator has to be able to free the disk.
      */
     private boolean runsDespiteWriteError(StatementRequest request) {
-        return !isUserAudited() || switch (request.getPlan().syntax()) {
-            case SchemaStatement.DropTable _, SchemaStatement.DropDatabase _, SchemaStatement.TruncateTable _ -> true;
-            default -> request.onlyEndsTransaction();
-        };
+        return !isUserAudited()
+                || switch (request.getPlan().syntax()) {
+                    case SchemaStatement.DropTable _, SchemaStatement.DropDatabase _, SchemaStatement.TruncateTable _ ->
+                        true;
+                    default -> request.onlyEndsTransaction();
+                };
     }
 
     private void setOpenStatement(boolean isFromClient, @Nullable OpenStatement open) {

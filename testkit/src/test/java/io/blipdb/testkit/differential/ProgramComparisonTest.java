@@ -1,12 +1,12 @@
 package io.blipdb.testkit.differential;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -29,7 +29,8 @@ class ProgramComparisonTest {
 
     /** One entry for each generated write of the default seeds that has a form which docs/stored-programs.md lists as refused. */
     private static final List<Integer> SEEDS_OF_REFUSED_WRITES = List.of(
-            4, 6, 8, 8, 14, 15, 17, 20, 20, 21, 21, 25, 27, 29, 31, 34, 35, 35, 36, 37, 39, 40, 44, 45, 51, 52, 53, 54, 55);
+            4, 6, 8, 8, 14, 15, 17, 20, 20, 21, 21, 25, 27, 29, 31, 34, 35, 35, 36, 37, 39, 40, 44, 45, 51, 52, 53, 54,
+            55);
 
     @AutoClose
     private static ServerComparison servers;

@@ -1,6 +1,5 @@
 package io.blipdb.testkit.routing;
 
-import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
+import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.sql.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -18,13 +17,13 @@ import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.TableLock;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.LockedRowsException;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
-import io.blipdb.sql.ddl.edit.RowLockWait;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.blipdb.sql.ddl.online;
 
-import io.blipdb.sql.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import io.blipdb.sql.catalog.IndexLayout;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.TableEdits;

@@ -1,8 +1,8 @@
 package io.blipdb.sql.ddl.table;
 
-import io.blipdb.sql.catalog.AutoIncrementCounter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.StoredValues;
