@@ -39,7 +39,7 @@ or follow a changed signature.
 | `SqlKnownIssuesTest`, zero to an ENUM | The case moved to its own expected failure, with an exact message and a second type. |
 | `EvictedSessionKillTest` (new) | `KILL` follows the eviction, which is the case of its bug. The assertion is the same. |
 | `NamedLockTakeoverTest` (new) | It is no longer an expected failure. |
-| `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. The reviewer wrote this change. |
+| `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. This change came from the review itself. |
 
 ## Since 4b8e526b, for 0.4.0
 

@@ -4,7 +4,7 @@
 
 | Defect | Evidence | Fix |
 |---|---|---|
-| `member add` never returned if a voter that the growth limit requires stopped after the change was committed (O6). | `requestNamesARequiredHolder...` timed out. | The request fails after `eviction_timeout`, and names the voter and both remedies. |
+| `member add` never returned if a voter that the growth limit requires stopped after the change was committed. | `requestNamesARequiredHolder...` timed out. | The request fails after `eviction_timeout`, and names the voter and both remedies. |
 | Four members never became five if one took 700 ms per sync: each joint membership returned to the old voters after 400 ms. | `changeCompletesIfARequiredHolderHasASlowDisk` timed out. | Each return doubles the wait. A fixed long wait would delay views behind every stalled disk. |
 | A restarting member stopped all writes with its outdated report of a full backlog, although the archive had caught up. | `outdatedReportOfARestartedMember...` failed. | A report holds the seqno that must be archived instead of a flag. |
 | Locks filled the pinned log without a bound while writes were refused, until every node would exit. | Two entries per `GET_LOCK` and per `FOR UPDATE` on real processes. | New locks get 1114 at twice the limit. Refusing them with the writes would end leader elections needlessly, and dropping the pin makes a gap. |

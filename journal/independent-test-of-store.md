@@ -1,7 +1,7 @@
 # Independent test of the store and the apply path
 
 The subjects were [key gaps](key-gaps.md), the [denser range cache](range-cache.md), batches that share a snapshot, the array of the routers' outcomes,
-and the parallel encoding of row images. The tester wrote none of them. No wrong answer or loss was found.
+and the parallel encoding of row images. The test was independent of their development. No wrong answer or loss was found.
 
 ## Bug: a catch-up with the binary log on ran out of heap
 

@@ -52,7 +52,7 @@ After the fixes, seeds 100,000 to 199,999 passed at commit b0482db: 697,000 simu
 
 The narrower exemption that this review introduced (`d1289f4`) was in turn reviewed independently.
 
-Someone other than their author compared each test with its promise, and ran it against a defect that it should find.
+An independent review compared each test with its promise, and ran it against a defect that it should find.
 
 | Change | Defect | Result | Verdict |
 |---|---|---|---|
@@ -77,5 +77,5 @@ The star test's earlier form was never committed, so only its present form was j
 Seeds 7,000,000 to 7,099,999 passed at `a19523d`: 697,000 simulated seconds. The simulator has no sockets, so it does not cover
 the repair datagrams or the connections of full copies. The history check does.
 
-`2bf67a7` stops the load before the divergent-log test isolates its node. Someone other than its author put the defect back: the test
+`2bf67a7` stops the load before the divergent-log test isolates its node. An independent review put the defect back: the test
 still fails, with different entries at seqno 781.

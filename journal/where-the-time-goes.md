@@ -10,7 +10,7 @@ on 20 GB, with a zone down and through blips, or what they wait for if they do n
 Eleven 8-vCPU AMD EPYC VMs on shared hosts, taken as they came, at least 2 ms apart over a user-space tunnel. Each node was held to 8 GiB with its page cache. `scripts/multi-host` ran the on-sale through routers, with default
 safety settings and every answer checked, and `scripts/measure-machine` read the kernel's counters and the [stage timers](../docs/replication.md#stage-timers). Each figure is one run.
 
-**The size is below the brief's.** The machines have 24 GB of disk, so the long run started from 10 GB of history and 22 million seats instead of 20 GB.
+**The size is below the target's.** The machines have 24 GB of disk, so the long run started from 10 GB of history and 22 million seats instead of 20 GB.
 
 ## The limit
 
