@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.blipdb.server.monitor.NodeStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -24,7 +25,9 @@ public final class AdminClient {
 
     /** Returns the body of a successful response; otherwise throws with the body as the message. */
     public String fetchText(String path) throws IOException {
-        return readResponse(openConnection(path, QUERY_TIMEOUT));
+        HttpURLConnection connection = openConnection(path, QUERY_TIMEOUT);
+        connectSocket(connection);
+        return readResponse(connection);
     }
 
     public NodeStatus fetchStatus() throws IOException {
@@ -38,6 +41,7 @@ public final class AdminClient {
         connection.setRequestProperty("Authorization", "Bearer " + token);
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(body.length);
+        connectSocket(connection);
         connection.getOutputStream().write(body);
         return readResponse(connection);
     }
@@ -48,6 +52,15 @@ public final class AdminClient {
         connection.setConnectTimeout((int) QUERY_TIMEOUT.toMillis());
         connection.setReadTimeout((int) readTimeout.toMillis());
         return connection;
+    }
+
+    private void connectSocket(HttpURLConnection connection) throws IOException {
+        try {
+            connection.connect();
+        } catch (ConnectException failure) {
+            throw new ConnectException("cannot connect to the admin port %s (%s); its process may still be starting"
+                    .formatted(address, failure.getMessage()));
+        }
     }
 
     private static String readResponse(HttpURLConnection connection) throws IOException {
