@@ -49,8 +49,8 @@ It left out the benchmarks among the tests, and read only the assertions of `Bal
 | Test | Verdict | Change |
 |---|---|---|
 | `HotRowTest`, rounds of a sale | Weaker | `REPEATABLE READ` may take one more round. Tentative locks were removed, so the former limit cannot return. |
-| `SlowHostTest`, every host slow (new) | Other fault | Fixed pauses of 12 ms replace random ones, and all hosts pause together. No test has independent stalls on all hosts now. |
-| `ProgramComparisonTest`, seed 222 | Replaced | The expected failure became written cases, of which one expects error 1235 instead of MySQL's result. The generated writes (new) accept any number of refusals. |
+| `SlowHostTest`, every host slow (new) | Other fault | Fixed pauses of 12 ms replace random ones, and all hosts pause together. The independent stalls have since returned as a further test. |
+| `ProgramComparisonTest`, seed 222 | Replaced | The expected failure became written cases, of which one expects error 1235 instead of MySQL's result. The generated writes (new) accepted any number of refusals; each default seed now has its exact number, 29 in all. |
 | `HotRowTest`, tentative locks | Replaced, as strict | Exclusion and final counts are still asserted, now in both orders and on all nodes. The `KILL QUERY` case awaits one more log entry before its `NOWAIT`. |
 | `DefinitionLockTest`, reset of `AUTO_INCREMENT` | Replaced, as strict | The eviction timeout is 10 s instead of 0.6 s, which had made its cut of 5 s an eviction. It has two more assertions. |
 | `ReadBarrierTest` | Replaced, as strict | A round still answers no read that arrives after its start. |
@@ -60,7 +60,7 @@ It left out the benchmarks among the tests, and read only the assertions of `Bal
 | `AlertsAndDashboardTest`, `StatementRoundsTest`, `CompactionExhaustionTest`, `SpillFileTest`, `LockModelTest` | As strict | No expectation changed. |
 | `LockTableTest`, `BufferedStoreTest`, `DiskSpaceTest`, `ProgramConcurrencyTest`, `StatementBatchTest`, `MariaDbFollowerTest`, `SimulatedGrowthRollbackTest`, `RollingUpgradeTest` | Stricter | They add checks, or have lost a retry, a fixed wait or an expected failure. |
 
-`docs/guarantees.md` only gained a workload. Three changes of behavior were compared with the promises of 0.3.0:
+`docs/guarantees.md` only gained a workload. Three changes of behavior were compared with the promises of 0.3.0. The first two have [since been restored](promises-against-the-manual.md).
 
 - **Lowering `AUTO_INCREMENT` weakens** "only those wait who need a row that its transactions have locked". It waits for a silent node that holds no lock. In return, an open insert there keeps its id.
 - **Error 1026 weakens** "`DROP` works on a full disk" for indexes, views, programs and accounts, since only tables and databases are exempt. It does not stop a quorum: other nodes run
