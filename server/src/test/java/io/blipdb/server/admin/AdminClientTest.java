@@ -15,7 +15,7 @@ class AdminClientTest {
     void refusedConnectionNamesTheAdminAddress() throws IOException {
         // A bound socket that does not listen keeps other processes off the port.
         try (Socket socket = new Socket()) {
-            socket.bind(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0));
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
             HostAndPort address = HostAndPort.fromParts("127.0.0.1", socket.getLocalPort());
             AdminClient client = new AdminClient(address);
 

@@ -106,7 +106,7 @@ final class DemoScenario {
                     LiveReporter.reportSeconds(generator, 1, "warm-up", output).reads());
             generator.setWriteRate(search.getProbeRate());
         }
-        generator.setWriteRate(search.getSustainableRate());
+        generator.setWriteRate((double) search.getSustainableRate());
     }
 
     private InjectedBlip pauseNode(LoadGenerator generator, Blip blip)
