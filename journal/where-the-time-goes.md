@@ -163,3 +163,28 @@ On one machine whose host withheld much CPU in five of six alternating runs, the
 
 The only ten-minute run ended in error 1114, and the store has changed since. Do five 8-core machines, each held to 8 GiB, now hold their rate for ten minutes on as much history as their disks take? One machine cannot
 give five nodes 8 cores and a disk each.
+
+## Fourth run
+
+9d83506d, in a closed loop for ten minutes after 45 s of warm-up, from 3 GB of history and 28 million seats to 12 GB on disk. The hosts withheld 0.35 of 40 cores. It committed **27,580 transactions and 184,000 reads a second**,
+with no failed request and every answer checked. The write p50 was 189 ms, and the worst client's p99 437 ms.
+
+| Seconds | 45 to 205 | 205 to 405 | 405 to 645 |
+|---|--:|--:|--:|
+| Transactions/s | 30,400 | 28,200 | 25,000 |
+
+| Cores of 8, on the three fastest machines | |
+|---|--:|
+| Event loops | 2.25 |
+| Workers, for statements that miss the caches | 0.72 |
+| Apply and its write thread | 0.62 |
+| Drain, cache and compaction | 0.56 |
+| Group and log | 0.41 |
+| Collector | 0.19 |
+| The tunnel and interrupts, by difference | 1.9 |
+| Idle | 1.2 |
+
+The machine with the slowest processor fell behind in compaction, and served almost nothing for two minutes. Routers made 300 failover moves a second without a fault.
+
+The cold cluster had nine elections in the first 25 s of loading its history at 90 MB/s, and one in the ten minutes. On one machine such a load had one election in five runs, too few to find the cause.
+**Question for three such machines and a client:** what stalls a cold sequencer's group thread for 100 to 300 ms?
