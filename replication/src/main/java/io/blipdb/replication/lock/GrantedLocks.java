@@ -64,7 +64,7 @@ final class GrantedLocks {
             return true;
         }
         if (probe.end() == null) {
-            return keys.hasConflict(probe.keyHash(), probe, predicate);
+            return keys.hasConflict(probe.keyHash(), probe, null, predicate);
         }
         if (!mayHaveKeyLock(probe) || probe.flag() == LockFlag.INTENTION) {
             return false;
@@ -75,7 +75,22 @@ final class GrantedLocks {
                     id -> id == probe.keyspaceId() || probe.resource() == Lock.Resource.GLOBAL,
                     (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock));
         }
-        return sorted.hasKeyHash(probe, keyHash -> keys.hasConflict(keyHash, probe, predicate));
+        return sorted.hasKeyHash(probe, keyHash -> keys.hasConflict(keyHash, probe, null, predicate));
+    }
+
+    /** Returns whether {@code request} waits for a lock that conflicts with {@code awaited}, one of its own. */
+    boolean hasBlockingLock(QueuedRequest request, Lock awaited) {
+        LockPredicate isBlocking = request::waitsForGrant;
+        return request.isUpgrade
+                ? ranges.hasConflict(awaited, isBlocking)
+                        || keys.hasConflict(awaited.keyHash(), awaited, GrantState.YIELDED, isBlocking)
+                : hasConflict(awaited, isBlocking);
+    }
+
+    /** Returns false only if no lock on the key of {@code probe}, in any mode, is {@link GrantState#WAITING}. */
+    boolean mayHaveWaitingHolder(Lock probe) {
+        return keys.mayHaveState(probe.keyHash(), GrantState.WAITING)
+                || ranges.hasLock(probe, (holder, _) -> holder.queuedRequest != null);
     }
 
     /** Returns whether a search for {@code probe} has to traverse all locks. */

@@ -2,17 +2,14 @@ package io.blipdb.replication.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.BitSet;
-import java.util.EnumMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The granted locks on single keys, by the hash of the key. A lock takes one word of a bucket of four, which holds 16 bits of
  * the hash, the slot of its holder and its index there. Its grant and its release thus each touch one cache line, and
- * allocate nothing. The further locks of a bucket, such as those of a hot counter, are in maps by mode and holder.
+ * allocate nothing. The further locks of a bucket, such as those of a hot counter, are {@link OverflowLocks}.
  *
  * <p>No word ever moves, so {@link #mayHaveLock} needs no synchronization.
  */
@@ -30,8 +27,7 @@ final class KeyLocks {
     private final int bucketShift;
     private final long[] words;
     private final BitSet overflowingBuckets;
-    private final IntObjectHashMap<Map<RowLockMode, ListMultimap<LockHolder, Lock>>> overflows =
-            new IntObjectHashMap<>();
+    private final IntObjectHashMap<OverflowLocks> overflows = new IntObjectHashMap<>();
 
     /** {@code bucketCount} is a power of two, and at least 2. */
     KeyLocks(int bucketCount, HolderRegistry holders) {
@@ -53,21 +49,20 @@ final class KeyLocks {
         return overflowingBuckets.get(keyHash >>> bucketShift);
     }
 
-    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. */
-    boolean hasConflict(int keyHash, Lock probe, LockPredicate predicate) {
+    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. It may omit those in {@code omittedState}. */
+    boolean hasConflict(int keyHash, Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
         if (hasInlineLock(keyHash, (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock))) {
             return true;
         }
-        for (var locksOfMode : getOverflow(keyHash).entrySet()) {
-            if (!locksOfMode.getKey().isCompatibleWith(probe.mode())) {
-                for (Map.Entry<LockHolder, Lock> entry : locksOfMode.getValue().entries()) {
-                    if (entry.getValue().conflictsWith(probe) && predicate.test(entry.getKey(), entry.getValue())) {
-                        return true;
-                    }
-                }
-            }
-        }
-        return false;
+        OverflowLocks overflow = findOverflow(keyHash);
+        return overflow != null && overflow.hasConflict(probe, omittedState, predicate);
+    }
+
+    /** Returns false only if no lock on a key with {@code keyHash} is in {@code state}. */
+    boolean mayHaveState(int keyHash, GrantState state) {
+        OverflowLocks overflow = findOverflow(keyHash);
+        return (overflow != null && overflow.hasState(state))
+                || hasInlineLock(keyHash, (holder, lock) -> GrantState.of(holder, lock) == state);
     }
 
     /** Searches the locks of {@code holder} that cover {@code probe}. */
@@ -77,28 +72,14 @@ final class KeyLocks {
         if (hasInlineLock(probe.keyHash(), isMatch)) {
             return true;
         }
-        for (ListMultimap<LockHolder, Lock> locks : getOverflow(probe.keyHash()).values()) {
-            for (Lock lock : locks.get(holder)) {
-                if (isMatch.test(holder, lock)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        OverflowLocks overflow = findOverflow(probe.keyHash());
+        return overflow != null && overflow.hasLock(holder, isMatch);
     }
 
     void addLock(LockHolder holder, int index) {
         int keyHash = holder.getKeyHash(index);
         if (!tryReplaceWord(keyHash, FREE_WORD, createWord(keyHash, holder, index))) {
-            Lock lock = holder.getLock(index);
-            overflows
-                    .computeIfAbsent(keyHash >>> bucketShift, _ -> new EnumMap<>(RowLockMode.class))
-                    .computeIfAbsent(
-                            lock.mode(),
-                            _ -> MultimapBuilder.linkedHashKeys()
-                                    .arrayListValues(2)
-                                    .build())
-                    .put(holder, lock);
+            overflows.computeIfAbsent(keyHash >>> bucketShift, _ -> new OverflowLocks()).addLock(holder, holder.getLock(index));
             overflowingBuckets.set(keyHash >>> bucketShift);
         }
     }
@@ -110,11 +91,21 @@ final class KeyLocks {
     }
 
     void removeOverflowingLock(LockHolder holder, Lock lock) {
-        Map<RowLockMode, ListMultimap<LockHolder, Lock>> overflow = getOverflow(lock.keyHash());
-        requireNonNull(overflow.get(lock.mode())).remove(holder, lock);
-        if (overflow.values().stream().allMatch(ListMultimap::isEmpty)) {
+        OverflowLocks overflow = requireNonNull(findOverflow(lock.keyHash()));
+        overflow.removeLock(holder, lock);
+        if (overflow.isEmpty()) {
             overflows.remove(lock.keyHash() >>> bucketShift);
             overflowingBuckets.clear(lock.keyHash() >>> bucketShift);
+        }
+    }
+
+    /** Follows a change of the request of {@code holder} from {@code oldRequest}. */
+    void updateStates(LockHolder holder, @Nullable QueuedRequest oldRequest) {
+        for (int index = 0; index < holder.getLockCount(); index++) {
+            OverflowLocks overflow = findOverflow(holder.getKeyHash(index));
+            if (overflow != null) {
+                overflow.updateState(holder, holder.getLock(index), oldRequest);
+            }
         }
     }
 
@@ -155,9 +146,9 @@ final class KeyLocks {
         return false;
     }
 
-    private Map<RowLockMode, ListMultimap<LockHolder, Lock>> getOverflow(int keyHash) {
+    private @Nullable OverflowLocks findOverflow(int keyHash) {
         int bucket = keyHash >>> bucketShift;
-        return overflowingBuckets.get(bucket) ? requireNonNull(overflows.get(bucket)) : Map.of();
+        return overflowingBuckets.get(bucket) ? requireNonNull(overflows.get(bucket)) : null;
     }
 
     private int getBucketStart(int keyHash) {

@@ -22,6 +22,9 @@ final class KeyQueue {
     /** Those whose transactions hold a lock. */
     private final NavigableSet<QueuedRequest> holdingRequests = new TreeSet<>(QUEUE_ORDER);
 
+    /** Those that are no upgrades. */
+    private final NavigableSet<QueuedRequest> plainRequests = new TreeSet<>(QUEUE_ORDER);
+
     boolean isEmpty() {
         return requestsByMode.isEmpty();
     }
@@ -43,12 +46,23 @@ final class KeyQueue {
         } else {
             holdingRequests.remove(request);
         }
+        request.isUpgrade = request.holder.isUpgrade(request.awaitedLocks.getFirst());
+        if (request.isUpgrade) {
+            plainRequests.remove(request);
+        } else {
+            plainRequests.add(request);
+        }
+    }
+
+    boolean followsOnlyUpgrades(QueuedRequest request) {
+        return plainRequests.lower(request) == null;
     }
 
     void removeRequest(QueuedRequest request) {
         removeFromGroup(requestsByMode, getMode(request), request);
         removeFromGroup(requestsByMemberId, request.holder.memberId, request);
         holdingRequests.remove(request);
+        plainRequests.remove(request);
     }
 
     /** Returns, in their order, the requests whose mode is incompatible with {@code mode}, and that follow {@code start} if it is not null. */

@@ -27,7 +27,7 @@ final class LockHolder {
     long firstGrantSeqno;
 
     /** The highest {@link QueuedRequest#rank} at which it has left a queue. */
-    long grantRank = QueuedRequest.PREEMPTED_RANK + 1;
+    long grantRank = QueuedRequest.HEAD_RANK + 1;
 
     // Of the latest LockCommand.Acquire.
     long requestId;
@@ -82,6 +82,16 @@ final class LockHolder {
     /** A transaction requests such a lock only as its first. */
     boolean hasPreemptibleLock() {
         return hasLocks() && locks[0].flag() == LockFlag.PREEMPTIBLE;
+    }
+
+    /** Returns whether it has the increment lock of {@code key}, or a stronger one. */
+    boolean holdsIncrement(byte[] key) {
+        return findLock(held -> held.mode().includes(RowLockMode.INCREMENT) && held.containsKey(key)) != null;
+    }
+
+    /** Returns whether {@code lock} is on one key whose writers wait for this holder anyway. */
+    boolean isUpgrade(Lock lock) {
+        return lock.end() == null && !lock.awaitsEscrow() && holdsIncrement(lock.key());
     }
 
     boolean hasEscrows() {

@@ -70,8 +70,19 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
 
     /** The granted locks come first, since a waiting table lock would otherwise traverse the queues at every release. */
     boolean isBlocked(QueuedRequest request) {
-        return request.awaitedLocks.stream().anyMatch(lock -> granted.hasConflict(lock, request::waitsForGrant))
+        return request.awaitedLocks.stream().anyMatch(lock -> granted.hasBlockingLock(request, lock))
                 || queues.hasPredecessor(request);
+    }
+
+    /**
+     * Returns false only if no cycle leads through {@code request}. Without granted locks, whoever waits behind it waits for the
+     * same holders. The upgrades at the head of a queue pass each other's locks, and so may wait only for running transactions.
+     */
+    boolean mayCloseCycle(QueuedRequest request) {
+        return request.holder.hasLocks()
+                && (!request.isUpgrade
+                        || !queues.followsOnlyUpgrades(request)
+                        || granted.mayHaveWaitingHolder(request.awaitedLocks.getFirst()));
     }
 
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */

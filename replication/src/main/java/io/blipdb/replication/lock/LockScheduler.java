@@ -140,10 +140,10 @@ final class LockScheduler {
 
     void addRequest(QueuedRequest request) {
         queues.addRequest(request);
+        granted.getKeyLocks().updateStates(request.holder, null);
         capacity.changeUsage(request, 1);
     }
 
-    /** A request for the key of {@code updateLock} takes over its position at the head of the queue. */
     private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock updateLock) {
         for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
             endIndex = findEndOfGroup(locks, index);
@@ -158,10 +158,8 @@ final class LockScheduler {
                     holder,
                     missingLocks,
                     List.copyOf(locks.subList(endIndex, locks.size())),
-                    updateLock != null
-                                    && locks.get(index).end() == null
-                                    && updateLock.containsKey(locks.get(index).key())
-                            ? QueuedRequest.PREEMPTED_RANK
+                    precedesWaiters(holder, locks.get(index), updateLock)
+                            ? QueuedRequest.HEAD_RANK
                             : chooseRank(holder, missingLocks));
             if (rules.isBlocked(request)) {
                 releaseUnneededLocks(holder, releasedLocks, locks.subList(0, index));
@@ -176,6 +174,11 @@ final class LockScheduler {
             removeHolder(holder);
         }
         listener.onEvent(holder.memberId, new LockEvent.Answered(holder.transactionId, holder.requestId, true));
+    }
+
+    /** An upgrade would otherwise close a cycle. A request for the key of {@code updateLock} takes over its position. */
+    private static boolean precedesWaiters(LockHolder holder, Lock lock, @Nullable Lock updateLock) {
+        return holder.isUpgrade(lock) || (updateLock != null && lock.end() == null && updateLock.containsKey(lock.key()));
     }
 
     /** Returns the end of the {@code locks} from {@code startIndex} that are granted together. */
@@ -211,11 +214,13 @@ final class LockScheduler {
     }
 
     private long chooseRank(LockHolder holder, List<Lock> awaitedLocks) {
-        long[] rank = {QueuedRequest.PREEMPTED_RANK + 1};
+        long[] rank = {QueuedRequest.HEAD_RANK + 1};
         for (Lock lock : awaitedLocks) {
             rank[0] = Math.max(rank[0], queues.chooseRank(holder.memberId, lock));
             // Nothing records which nodes have had the current turn, so every node queues for the next one.
-            var _ = granted.hasConflict(lock, (other, _) -> {
+            // The holders of increment and reference locks, of which there can be thousands, take no turns.
+            Lock probe = lock.mode().includes(RowLockMode.INCREMENT) ? lock.withMode(RowLockMode.INCREMENT) : lock;
+            var _ = granted.hasConflict(probe, (other, _) -> {
                 rank[0] = Math.max(rank[0], other.grantRank + 1);
                 return false;
             });
@@ -245,7 +250,7 @@ final class LockScheduler {
         // Upgrades now pass these; see QueuedRequest.waitsForGrant.
         for (int index = 0; index < holder.getLockCount(); index++) {
             if (queues.mayHaveRequest(holder, index) && QueuedRequest.isPassable(holder.getLock(index))) {
-                queues.forEachConflict(holder.getLock(index), grantCandidates::add);
+                queues.collectUnblocked(holder.getLock(index), null, grantCandidates);
             }
         }
         listener.onEvent(
@@ -253,9 +258,8 @@ final class LockScheduler {
                 new LockEvent.Queued(holder.transactionId, request.awaitedLocks.getFirst(), holder.isInstant));
     }
 
-    /** Without granted locks, whoever waits behind a new request waits for the same holders, so no cycle depends on it. */
     private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {
-        return request.holder.hasLocks() ? new WaitForGraph(queues).findCycle(request) : List.of();
+        return rules.mayCloseCycle(request) ? new WaitForGraph(queues).findCycle(request) : List.of();
     }
 
     /**
@@ -307,7 +311,7 @@ final class LockScheduler {
         releasePreemptibleLock(holder);
         if (lock != null) {
             var request =
-                    new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.PREEMPTED_RANK, ++arrivalCount);
+                    new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
             addRequest(request);
             // The preempting request may get no lock after all.
             grantCandidates.add(request);
@@ -368,6 +372,7 @@ final class LockScheduler {
 
     private void removeRequest(QueuedRequest request) {
         queues.removeRequest(request);
+        granted.getKeyLocks().updateStates(request.holder, request);
         capacity.changeUsage(request, -1);
     }
 

@@ -9,8 +9,8 @@ final class QueuedRequest {
             ? Long.compare(first.rank, second.rank)
             : Long.compare(first.arrivalNumber, second.arrivalNumber);
 
-    /** The rank of a preempted update lock, and of the request that replaces it. It precedes all others. */
-    static final long PREEMPTED_RANK = 0;
+    /** The rank of an upgrade, of a preempted update lock, and of the request that replaces that. It precedes all others. */
+    static final long HEAD_RANK = 0;
 
     final LockHolder holder;
 
@@ -27,6 +27,9 @@ final class QueuedRequest {
 
     /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
     boolean passesWaiters;
+
+    /** See {@link LockHolder#isUpgrade}. Its {@link KeyQueue} keeps it current. */
+    boolean isUpgrade;
 
     QueuedRequest(
             LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank, long arrivalNumber) {
@@ -51,19 +54,10 @@ final class QueuedRequest {
      * upgrade.
      */
     boolean waitsForGrant(LockHolder other, Lock granted) {
-        QueuedRequest otherRequest = other.queuedRequest;
-        if (other.equals(holder)
-                || otherRequest == null
-                || !isPassable(granted)
-                || awaitedLocks.getFirst().awaitsEscrow()) {
-            return !other.equals(holder);
-        }
-        byte[] key = granted.key();
-        // The holder of a reference lock that waits for another row may commit its child without a lock on this one.
-        return (granted.mode() == RowLockMode.REFERENCE
-                        && otherRequest.awaitedLocks.stream().noneMatch(lock -> lock.containsKey(key)))
-                || holder.findLock(held -> held.mode().includes(RowLockMode.INCREMENT) && held.containsKey(key))
-                        == null;
+        return !other.equals(holder)
+                && (GrantState.of(other, granted) != GrantState.YIELDED
+                        || awaitedLocks.getFirst().awaitsEscrow()
+                        || !holder.holdsIncrement(granted.key()));
     }
 
     /** Returns whether this request waits for {@code other}, with which it conflicts. */
@@ -73,7 +67,7 @@ final class QueuedRequest {
 
     /** Returns whether it only restores a preempted update lock. Its transaction does not wait for that. */
     boolean isPreempted() {
-        return rank == PREEMPTED_RANK && awaitedLocks.getFirst().flag() == LockFlag.PREEMPTIBLE;
+        return rank == HEAD_RANK && awaitedLocks.getFirst().flag() == LockFlag.PREEMPTIBLE;
     }
 
     boolean conflictsWith(Lock lock) {

@@ -93,6 +93,16 @@ final class WaitQueues {
         return false;
     }
 
+    /** Returns whether each earlier request that overlaps {@code request}, which awaits one key, is an upgrade. */
+    boolean followsOnlyUpgrades(QueuedRequest request) {
+        Lock lock = request.awaitedLocks.getFirst();
+        return requireNonNull(queuesByKey.get(lock.key())).followsOnlyUpgrades(request)
+                && !ranges.hasLock(
+                        lock,
+                        (holder, _) ->
+                                QueuedRequest.QUEUE_ORDER.compare(requireNonNull(holder.queuedRequest), request) < 0);
+    }
+
     /** Visits the requests that wait behind {@code request}. It may omit those that also wait behind a visited one. */
     void forEachSuccessor(QueuedRequest request, Consumer<QueuedRequest> visitor) {
         for (Lock lock : request.awaitedLocks) {

@@ -20,6 +20,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LockTableTest {
     private static final LockTable.Listener NO_LISTENER = (_, _) -> {};
@@ -195,6 +197,40 @@ class LockTableTest {
         applyCommand(table, new LockCommand.Release(1, 0));
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(20 << 20);
+    }
+
+    /** Each comparison of two transactions allocates, so the bytes bound their number. The waiters hold other locks. */
+    @ParameterizedTest
+    @CsvSource({"EXCLUSIVE, 0", "PARENT, 0", "EXCLUSIVE, 1000", "PARENT, 1000"})
+    void workOfAnUpgradeDoesNotGrowWithTheHoldersOfItsCounter(RowLockMode mode, int waiterCount) {
+        int holderCount = 1000;
+        List<Long> answeredIds = new ArrayList<>();
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, (_, event) -> {
+            if (event instanceof LockEvent.Answered answer && answer.requestId() == 2) {
+                answeredIds.add(answer.transactionId());
+            }
+        });
+        Lock row = Lock.ofKey(createKey(0), mode);
+        List<Lock> sharedLocks = List.of(row.withMode(RowLockMode.REFERENCE), row.withMode(RowLockMode.INCREMENT));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        for (int id = 0; id < holderCount + waiterCount; id++) {
+            List<Lock> locks = id < holderCount ? sharedLocks : List.of(Lock.ofInsert(createKey(id)), row);
+            applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
+        }
+        for (int id = 0; id < holderCount; id++) {
+            applyCommand(table, new LockCommand.Acquire(id, 2, OwnerIdentity.NONE, false, List.of(row)));
+        }
+        for (int index = 0; index < holderCount; index++) {
+            assertThat(answeredIds.size()).isEqualTo(index + 1);
+            applyCommand(table, new LockCommand.Release(answeredIds.getLast(), 0));
+        }
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - initialBytes) / (holderCount + waiterCount))
+                .as("allocated bytes for each transaction")
+                .isLessThan(32 << 10);
+        assertThat(table.getHolders()).hasSize(waiterCount);
     }
 
     @Test
