@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface LockEvent {
     long transactionId();
 
-    record Queued(long transactionId, Lock lock, boolean isInstant) implements LockEvent {}
+    record Queued(long transactionId, Lock lock, boolean isInstant, boolean isSingleStatement) implements LockEvent {}
 
     /** Only a {@link LockCommand.TakeOver} is ever refused. */
     record Answered(long transactionId, long requestId, boolean isGranted) implements LockEvent {}

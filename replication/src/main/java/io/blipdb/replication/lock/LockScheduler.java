@@ -255,7 +255,7 @@ final class LockScheduler {
         }
         listener.onEvent(
                 holder.memberId,
-                new LockEvent.Queued(holder.transactionId, request.awaitedLocks.getFirst(), holder.isInstant));
+                new LockEvent.Queued(holder.transactionId, request.awaitedLocks.getFirst(), holder.isInstant, holder.identity.isSingleStatement()));
     }
 
     private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a transaction's wait for a counter's row once that wait has no use. When a sale opens, all buyers queue for the row before
- * it is hot. The first of them on each node to end shows whether they read the counter afterwards. If they do not, the others
+ * it is hot. The first of them to end shows whether they read the counter afterwards. If they do not, the others of all nodes
  * leave the queue and take deltas. Those that have read it before fail at its first change, and do not each take a turn for that.
  */
 final class CounterQueue {

@@ -76,7 +76,7 @@ final class CounterReservations {
     }
 
     /**
-     * While the row is locked, a delta would queue anyway. Until a transaction of this node has shown whether they read the counter
+     * While the row is locked, a delta would queue anyway. Until a transaction has shown whether they read the counter
      * afterwards, the others therefore queue for the row. Thousands of deltas that were granted together could only upgrade in turn.
      */
     private boolean awaitsFirstUse(byte[] key) {

@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,11 +83,24 @@ class HotRowTest {
         setLevel(level);
         List<CompletableFuture<Response>> sales = startOpening("BEGIN");
 
-        assertThat(commitUntilAllAreAnswered(sales)).isLessThanOrEqualTo(2 * SqlCluster.MEMBER_COUNT);
+        // The second holder gets the row before the waiters leave.
+        assertThat(commitUntilAllAreAnswered(sales)).isLessThanOrEqualTo(2);
 
         assertThat(sales).allMatch(sale -> sale.join().summary().startsWith("changed 1"));
         buyers.forEach(buyer -> cluster.executeStatement(buyer, "COMMIT"));
         assertRemaining(10000 - BUYER_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "large_opening_sells_late", message = "lock requests")
+    void buyerOfAnOpeningRequestsTheCounterOnce() {
+        long initialCount = sumCounter("cluster_lock_requests");
+
+        commitUntilAllAreAnswered(startOpening("BEGIN"));
+
+        assertThat(sumCounter("cluster_lock_requests") - initialCount)
+                .as("lock requests")
+                .isLessThan(BUYER_COUNT * 3 / 2);
     }
 
     @Test
