@@ -18,9 +18,10 @@ public record LockPolicy(
         Duration waitTimeout,
         Replay replay,
         @Nullable ChildKeyspaces children,
-        boolean allowsChaining) {
+        boolean allowsChaining,
+        Order order) {
     public static final LockPolicy DEFAULT =
-            new LockPolicy(StatementKind.QUERY, Duration.ofSeconds(50), Replay.NONE, null, false);
+            new LockPolicy(StatementKind.QUERY, Duration.ofSeconds(50), Replay.NONE, null, false, Order.KEYS);
 
     /**
      * Why the statement is repeated after its client got the answer. It then waits for no lock that followed the original, and
@@ -33,23 +34,33 @@ public record LockPolicy(
         MOVE
     }
 
+    /** The order of the locks in one request. */
+    public enum Order {
+        /** Two such requests cannot deadlock each other. */
+        KEYS,
+        /** The same for an AUTOCOMMIT statement that is the victim of any deadlock. The caller retries it with {@link #ACCESSES}. */
+        YIELDING_KEYS,
+        /** As the execution has locked them, so that it deadlocks only where InnoDB would. It takes no deltas, which are reserved first. */
+        ACCESSES
+    }
+
     public boolean isReplay() {
         return replay != Replay.NONE;
     }
 
     public LockPolicy withKind(StatementKind newKind) {
-        return new LockPolicy(newKind, waitTimeout, replay, children, allowsChaining);
+        return new LockPolicy(newKind, waitTimeout, replay, children, allowsChaining, order);
     }
 
     public LockPolicy withChaining(boolean isAllowed) {
-        return new LockPolicy(kind, waitTimeout, replay, children, isAllowed);
+        return new LockPolicy(kind, waitTimeout, replay, children, isAllowed, order);
     }
 
     public LockPolicy withWaitTimeout(Duration newTimeout) {
-        return new LockPolicy(kind, newTimeout, replay, children, allowsChaining);
+        return new LockPolicy(kind, newTimeout, replay, children, allowsChaining, order);
     }
 
     public LockPolicy withChildren(@Nullable ChildKeyspaces newChildren) {
-        return new LockPolicy(kind, waitTimeout, replay, newChildren, allowsChaining);
+        return new LockPolicy(kind, waitTimeout, replay, newChildren, allowsChaining, order);
     }
 }

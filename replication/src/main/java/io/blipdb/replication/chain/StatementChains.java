@@ -205,7 +205,7 @@ public final class StatementChains {
         Chain chain = openChains.get(locks);
         if (chain == null) {
             chain = new Chain(locks, new LockOwner(transactionIds.getAsLong(), Runnable::run));
-            chain.owner.setSingleStatement(true);
+            chain.owner.setSingleStatement(true, true);
             openChains.put(locks, chain);
             effects.startedChains.add(chain);
         }

@@ -88,10 +88,10 @@ public final class LockOwner {
         identity = identity.withStream(channelId, streamId);
     }
 
-    /** Tells whether the transaction ends with its current statement. Its first lock command fixes that. */
-    public void setSingleStatement(boolean isSingleStatement) {
+    /** Tells whether the transaction ends with its current statement, and then whether it yields in a deadlock. Its first lock command fixes that. */
+    public void setSingleStatement(boolean isSingleStatement, boolean isYielding) {
         if (!hasSentCommand && !identity.isMovable()) {
-            OwnerIdentity chosen = isSingleStatement ? OwnerIdentity.SINGLE_STATEMENT : OwnerIdentity.NONE;
+            OwnerIdentity chosen = !isSingleStatement ? OwnerIdentity.NONE : isYielding ? OwnerIdentity.YIELDING_STATEMENT : OwnerIdentity.SINGLE_STATEMENT;
             identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
     }

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.blipdb.replication.certification.Access;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -264,7 +266,7 @@ final class LockScheduler {
 
     /**
      * Lets a request of {@code cycle} pass the waiters in its queue. If each waits for a granted lock, it fails the request of a
-     * statement that locks tables, which repeats it, or else the request that has closed the cycle.
+     * statement that locks tables or of one that yields, which repeat it, or else the request that has closed the cycle.
      */
     private void breakCycle(List<WaitForGraph.Edge> cycle) {
         for (WaitForGraph.Edge edge : cycle) {
@@ -274,12 +276,13 @@ final class LockScheduler {
                 return;
             }
         }
-        QueuedRequest victim = cycle.stream()
-                .map(WaitForGraph.Edge::waiter)
-                .filter(request -> request.awaitedLocks.getFirst().isTableLock()
-                        || request.holder.findLock(Lock::isTableLock) != null)
-                .findFirst()
-                .orElse(cycle.getFirst().waiter());
+        List<QueuedRequest> waiters = Lists.transform(cycle, WaitForGraph.Edge::waiter);
+        QueuedRequest victim = Iterables.tryFind(
+                        waiters,
+                        request -> request.awaitedLocks.getFirst().isTableLock()
+                                || request.holder.findLock(Lock::isTableLock) != null)
+                .or(Iterables.tryFind(waiters, request -> request.holder.identity.isYielding()))
+                .or(waiters.getFirst());
         LockHolder holder = victim.holder;
         cancelWait(holder);
         listener.onEvent(

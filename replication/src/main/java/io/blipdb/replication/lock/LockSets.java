@@ -11,6 +11,8 @@ import io.blipdb.replication.certification.AccessKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,22 @@ public final class LockSets {
         }
         List<Lock> ranges = coverByRanges(locks, UnaryOperator.identity());
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
+    }
+
+    /** Returns {@code locks} in the order of the first of {@code accesses} that needs each. Those without one come last. */
+    public static List<Lock> sortByAccesses(List<Lock> locks, List<Access> accesses) {
+        Map<RowKey, Integer> referenceIndexes = new HashMap<>();
+        Map<RowKey, Integer> lockIndexes = new HashMap<>();
+        for (int index = 0; index < accesses.size(); index++) {
+            Access access = accesses.get(index);
+            if (access.kind() == AccessKind.REFERENCE || access.kind().needsLock()) {
+                (access.kind().needsLock() ? lockIndexes : referenceIndexes).putIfAbsent(new RowKey(access.key()), index);
+            }
+        }
+        return locks.stream()
+                .sorted(Comparator.comparingInt(lock -> (lock.mode() == RowLockMode.REFERENCE ? referenceIndexes : lockIndexes)
+                        .getOrDefault(new RowKey(lock.key()), Integer.MAX_VALUE)))
+                .toList();
     }
 
     /** The increment lock of a delta excludes the writers of its row. Its holders would deadlock on an earlier shared lock. */

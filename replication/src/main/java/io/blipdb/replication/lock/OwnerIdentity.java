@@ -14,6 +14,9 @@ record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
     /** Of a transaction that ends with its only statement. No client sees its locks, so other nodes may revoke them. */
     static final OwnerIdentity SINGLE_STATEMENT = new OwnerIdentity(0, 1);
 
+    /** Of a single statement that is the victim of any deadlock. */
+    static final OwnerIdentity YIELDING_STATEMENT = new OwnerIdentity(0, 2);
+
     OwnerIdentity(long ownerId, int attempt) {
         this(ownerId, attempt, 0, 0);
     }
@@ -27,7 +30,11 @@ record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
     }
 
     boolean isSingleStatement() {
-        return ownerId == SINGLE_STATEMENT.ownerId && attempt == SINGLE_STATEMENT.attempt;
+        return ownerId == SINGLE_STATEMENT.ownerId && attempt >= SINGLE_STATEMENT.attempt;
+    }
+
+    boolean isYielding() {
+        return ownerId == YIELDING_STATEMENT.ownerId && attempt == YIELDING_STATEMENT.attempt;
     }
 
     boolean isMovable() {

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.StatementKind;
@@ -62,8 +63,9 @@ final class CounterReservations {
 
     /** Returns whether the current statement locks the row {@code key} as MySQL does, instead of adding a delta. */
     boolean locksCounter(byte[] key) {
-        return settings.getPolicy().kind() == StatementKind.WRITE
-                && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE));
+        LockPolicy policy = settings.getPolicy();
+        return policy.order() == LockPolicy.Order.ACCESSES
+                || (policy.kind() == StatementKind.WRITE && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE)));
     }
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */

@@ -435,8 +435,11 @@ final class LockAcquisition {
                         : data.getSnapshot().continueAfter(wait, () -> acquireWithoutQueueing(locks));
             }
         }
+        List<Lock> request = settings.getPolicy().order() == LockPolicy.Order.ACCESSES
+                ? LockSets.sortByAccesses(locks, data.getTable().getAccesses())
+                : locks;
         CompletableFuture<@Nullable Void> wait =
-                manager.acquireLocks(owner, locks, keys, releasedLocks, purpose, timeoutNanos);
+                manager.acquireLocks(owner, request, keys, releasedLocks, purpose, timeoutNanos);
         if (wait == null) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
@@ -39,6 +40,7 @@ final class RestartPolicy {
     private final ExecutionControl control;
     private final StatementAttempt attempt;
     private int retryCount;
+    private boolean hasDeadlocked;
 
     RestartPolicy(Session session, StatementRequest request, ExecutionControl control, StatementAttempt attempt) {
         this.session = session;
@@ -52,6 +54,7 @@ final class RestartPolicy {
         if (step == StatementStep.COMMIT_PREVIOUS) {
             return isRefusedRollbackOutcome(cause) ? Recovery.IGNORE : Recovery.FAIL;
         }
+        hasDeadlocked |= Failures.hasReason(cause, TransactionException.Reason.DEADLOCK);
         boolean wouldBlock = cause instanceof WouldBlockException && step.mayBlock();
         if (position == StatementPosition.SPECULATIVE && (wouldBlock || Failures.isConflict(cause))) {
             // Its snapshot may be stale. Outside the event loop it may be long, or have effects that cannot be undone.
@@ -82,9 +85,20 @@ final class RestartPolicy {
 
     /** Leaves most of the statement's retries to attempts outside a chain. */
     boolean allowsChaining() {
-        return retryCount < MAX_CHAINED_ATTEMPT_COUNT
+        return !hasDeadlocked && retryCount < MAX_CHAINED_ATTEMPT_COUNT
                 && session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT)
                         > 2 * MAX_CHAINED_ATTEMPT_COUNT;
+    }
+
+    /**
+     * In key order, calls cannot deadlock each other, but can deadlock a transaction that locks in the order of their statements.
+     * The call then yields, and its retries lock in that order, or a stream of such transactions would starve it.
+     */
+    LockPolicy.Order chooseOrderOfCall() {
+        if (hasDeadlocked) {
+            return LockPolicy.Order.ACCESSES;
+        }
+        return hasRetryLeft() ? LockPolicy.Order.YIELDING_KEYS : LockPolicy.Order.KEYS;
     }
 
     boolean canReplay(Throwable cause) {
@@ -100,7 +114,11 @@ final class RestartPolicy {
     private boolean canRetry(StatementPosition position) {
         return position.ownsTransaction()
                 && attempt.isRepeatable()
-                && (!control.isLongRunning() || retryCount < MAX_LONG_STATEMENT_RETRY_COUNT)
+                && hasRetryLeft();
+    }
+
+    private boolean hasRetryLeft() {
+        return (!control.isLongRunning() || retryCount < MAX_LONG_STATEMENT_RETRY_COUNT)
                 && retryCount < session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT);
     }
 

@@ -275,15 +275,15 @@ final class StatementPipeline {
         Duration sessionTimeout = session.getVariables().getStatementSettings().lockWaitTimeout();
         ProcedureCall call = session.findCall();
         Duration waitTimeout = call == null ? sessionTimeout : call.limitLockWait(sessionTimeout);
+        boolean isWholeCall = position.ownsTransaction() && plan.isCall();
         open.getStatementControl()
                 .setLockPolicy(new LockPolicy(
                         kind,
                         waitTimeout,
                         replay,
                         plan.findChildKeyspaces(),
-                        position.ownsTransaction()
-                                && plan.isCall()
-                                && getRestartPolicy().allowsChaining()));
+                        isWholeCall && getRestartPolicy().allowsChaining(),
+                        isWholeCall ? getRestartPolicy().chooseOrderOfCall() : LockPolicy.Order.KEYS));
     }
 
     private boolean startsBatch() {

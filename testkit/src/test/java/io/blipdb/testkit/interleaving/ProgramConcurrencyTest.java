@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,7 +133,6 @@ class ProgramConcurrencyTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "program_locks_in_key_order", message = "1213")
     void transactionThatLocksInTheOrderOfACallGetsNoDeadlock() {
         cluster.executeStatement(
                 administrator,

@@ -1,0 +1,110 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call that takes one round causes no 1213 that MySQL would not give, whatever the order of its keys. */
+@Timeout(300)
+class CallLockOrderTest {
+    private static final int CLIENT_COUNT = 18;
+    private static final int REPETITION_COUNT = 20;
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection administrator = cluster.openConnection(0);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(administrator, """
+                CREATE DATABASE d; CREATE TABLE d.accounts (id INT PRIMARY KEY, changes INT NOT NULL);
+                INSERT INTO d.accounts VALUES (1, 0), (2, 0), (3, 0)""");
+        cluster.executeStatement(
+                administrator,
+                "CREATE PROCEDURE d.transfer(source INT, target INT) BEGIN START TRANSACTION; " + formatChange("source")
+                        + formatChange("target") + "COMMIT; END");
+    }
+
+    /** With 1 the call's first wait suffices. With more the rows are contended, and the calls are chained. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9, 17})
+    void callsAndTransactionsThatLockInOneOrderAllCommit(int callerCount) {
+        String body = formatChange("3") + formatChange("1") + formatChange("2");
+        cluster.executeStatement(
+                administrator, "CREATE PROCEDURE d.sell() BEGIN START TRANSACTION; " + body + "COMMIT; END");
+
+        runClients(false, index -> index < callerCount ? "CALL d.sell()" : "BEGIN; " + body + "COMMIT");
+
+        assertChangeCounts(3);
+    }
+
+    @Test
+    void callsInOppositeOrdersAllCommitWithoutADeadlock() {
+        runClients(false, index -> index % 2 == 0 ? "CALL d.transfer(1, 2)" : "CALL d.transfer(2, 1)");
+
+        assertChangeCounts(2);
+        for (int nodeId = 0; nodeId < SqlCluster.MEMBER_COUNT; nodeId++) {
+            assertThat(cluster.getTransactionManager(nodeId).getStatus().counters())
+                    .containsEntry("deadlocks", 0L);
+        }
+    }
+
+    /** MySQL has deadlocks here too. Only the transactions may get 1213. */
+    @Test
+    void callsCommitBesideTransactionsAndCallsInTheOppositeOrder() {
+        runClients(true, index -> switch (index % 4) {
+            case 0 -> "CALL d.transfer(1, 2)";
+            case 1 -> "CALL d.transfer(2, 1)";
+            case 2 -> "BEGIN; " + formatChange("1") + formatChange("2") + "COMMIT";
+            default -> "BEGIN; " + formatChange("2") + formatChange("1") + "COMMIT";
+        });
+    }
+
+    private static String formatChange(String id) {
+        return "UPDATE d.accounts SET changes = ABS(changes) + 1 WHERE id = " + id + "; ";
+    }
+
+    private void runClients(boolean allowsDeadlocks, IntFunction<String> scripts) {
+        List<SimulatedConnection> connections = IntStream.range(0, CLIENT_COUNT)
+                .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
+                .toList();
+        IntStream.range(0, CLIENT_COUNT)
+                .mapToObj(index -> runStatements(
+                        connections.get(index),
+                        Collections.nCopies(REPETITION_COUNT, scripts.apply(index).split("; ", -1)).stream()
+                                .flatMap(Stream::of)
+                                .iterator(), allowsDeadlocks))
+                .toList()
+                .forEach(cluster::awaitResult);
+    }
+
+    private static CompletableFuture<Void> runStatements(SimulatedConnection connection, Iterator<String> statements, boolean allowsDeadlocks) {
+        if (!statements.hasNext()) {
+            return CompletableFuture.allOf();
+        }
+        String sql = statements.next();
+        return connection.submitStatement(sql).thenCompose(response -> {
+            assertThat(response.errorNumber()).as(sql).isIn(0, allowsDeadlocks && !sql.startsWith("CALL") ? Response.CONFLICT : 0);
+            return runStatements(connection, statements, allowsDeadlocks);
+        });
+    }
+
+    private void assertChangeCounts(int rowCount) {
+        assertThat(cluster.executeStatement(administrator, "SELECT changes FROM d.accounts WHERE id <= " + rowCount)
+                        .listKeys())
+                .isEqualTo(Collections.nCopies(rowCount, Integer.toString(CLIENT_COUNT * REPETITION_COUNT)));
+    }
+}
