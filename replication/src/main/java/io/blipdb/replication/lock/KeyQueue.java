@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,16 @@ final class KeyQueue {
             }
         });
         return groups.size() == 1 ? groups.getFirst() : Iterables.mergeSorted(groups, QUEUE_ORDER);
+    }
+
+    /** Visits the requests that wait for the escrow of {@code reservation}; see {@link Lock#toWaitOnly}. */
+    void visitEscrowWaits(Lock reservation, Consumer<QueuedRequest> visitor) {
+        for (QueuedRequest request : requestsByMode.getOrDefault(RowLockMode.SHARED, Collections.emptyNavigableSet())) {
+            Lock awaited = request.awaitedLocks.getFirst();
+            if (awaited.awaitsEscrow() && awaited.conflictsWith(reservation)) {
+                visitor.accept(request);
+            }
+        }
     }
 
     /** Visits the last request of each member. */

@@ -213,8 +213,23 @@ public final class LockTableReader {
         return readTable(current -> getEscrows(current).copyAmounts(counterKey));
     }
 
+    /** Like {@link #copyReservations}, without those of {@code owner}. */
+    public Multiset<RowKey> copyOtherReservations(LockOwner owner, byte[] counterKey) {
+        return readTable(current -> {
+            Multiset<RowKey> amounts = getEscrows(current).copyAmounts(counterKey);
+            LockHolder holder = current.findHolder(owner.id);
+            for (Lock lock : holder == null || !holder.hasEscrows() ? List.<Lock>of() : holder.getLocks()) {
+                Escrow escrow = lock.escrow();
+                if (escrow != null && lock.containsKey(counterKey)) {
+                    amounts.remove(escrow.amount());
+                }
+            }
+            return amounts;
+        });
+    }
+
     /** Returns the reservation locks of other transactions, oldest first, up to {@code endLock} if that is granted. */
-    public List<Lock> listOtherReservations(LockOwner owner, byte[] counterKey, @Nullable Lock endLock) {
+    public List<Lock> listOtherReservations(LockOwner owner, byte[] counterKey, Lock endLock) {
         return readTable(current -> getEscrows(current)
                 .streamReservations(counterKey)
                 .takeWhile(reservation -> !reservation.lock().equals(endLock))

@@ -121,10 +121,18 @@ final class WaitQueues {
      * granted if that is null.
      */
     void collectUnblocked(Lock lock, @Nullable QueuedRequest waiter, Set<QueuedRequest> candidates) {
-        var _ = hasConflict(lock, waiter, (request, awaited) -> {
+        // No request covers an escrow, but only a wait for that escrow can tell it from a plain lock.
+        boolean isReservation = lock.escrow() != null && !lock.awaitsEscrow();
+        Lock probe = isReservation ? lock.withEscrow(null) : lock;
+        var _ = hasConflict(probe, waiter, (request, awaited) -> {
             candidates.add(request);
-            return blocksRestOfQueue(awaited, lock);
+            return blocksRestOfQueue(awaited, probe);
         });
+        if (isReservation) {
+            for (KeyQueue queue : listQueues(lock)) {
+                queue.visitEscrowWaits(lock, candidates::add);
+            }
+        }
         for (QueuedRequest request : passingRequests) {
             if (request.conflictsWith(lock)) {
                 candidates.add(request);

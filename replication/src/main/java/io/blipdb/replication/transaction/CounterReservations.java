@@ -184,10 +184,10 @@ final class CounterReservations {
                     || !manager.getTable().holdsLock(owner, Lock.of(write.access()))) {
                 continue;
             }
-            List<Lock> others = manager.getTable().listOtherReservations(owner, write.entry().key, null);
+            Multiset<RowKey> others = manager.getTable().copyOtherReservations(owner, write.entry().key);
             byte[] value = write.value();
             if (!others.isEmpty()
-                    && (value == null || !evaluator.areApplicableInAnyOrder(value, countReservations(others)))) {
+                    && (value == null || !evaluator.areApplicableInAnyOrder(value, others))) {
                 throw new TransactionException(
                         TransactionException.Reason.DEADLOCK,
                         "The write would falsify the guard of a delta whose transaction waits for this one",

@@ -507,10 +507,12 @@ final class TransactionData {
     @CanIgnoreReturnValue
     private boolean lockEntry(TableEntry entry, AccessKind kind, LockWaitPolicy policy) {
         Write write = getTable().findWrite(entry);
-        if (write != null && write.delta() != null) {
+        boolean hasDelta = write != null && write.delta() != null;
+        if (hasDelta) {
             services.contention().recordObservedCounter(entry.key);
         }
-        if (!lockAndRecord(entry, kind, ColumnMask.ALL, policy)) {
+        // Beside an increment lock, a shared lock excludes the same. Only exclusive upgrades wait behind each other.
+        if (!lockAndRecord(entry, hasDelta && kind == AccessKind.SHARED ? AccessKind.EXCLUSIVE : kind, ColumnMask.ALL, policy)) {
             return false;
         }
         reserveMemory();

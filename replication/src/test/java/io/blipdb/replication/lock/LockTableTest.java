@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.sun.management.ThreadMXBean;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.codec.BinaryWriter;
 import java.lang.management.ManagementFactory;
@@ -211,12 +212,13 @@ class LockTableTest {
             }
         });
         Lock row = Lock.ofKey(createKey(0), mode);
-        List<Lock> sharedLocks = List.of(row.withMode(RowLockMode.REFERENCE), row.withMode(RowLockMode.INCREMENT));
+        Lock increment = row.withMode(RowLockMode.INCREMENT);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
         for (int id = 0; id < holderCount + waiterCount; id++) {
-            List<Lock> locks = id < holderCount ? sharedLocks : List.of(Lock.ofInsert(createKey(id)), row);
+            Lock reservation = increment.withEscrow(new Escrow(id, 0, new RowKey(new byte[] {1})));
+            List<Lock> locks = id < holderCount ? List.of(row.withMode(RowLockMode.REFERENCE), increment, reservation) : List.of(Lock.ofInsert(createKey(id)), row);
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
         }
         for (int id = 0; id < holderCount; id++) {

@@ -1,6 +1,8 @@
 package io.blipdb.testkit.interleaving;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
@@ -165,6 +167,37 @@ class HotRowTest {
         assertThat(sumCounter("guarded_deltas")).isZero();
         assertThat(conflictCount).isZero();
         assertRemaining(10000 - BUYER_COUNT - (isFirstHolderABuyer ? 1 : 0));
+    }
+
+    /** One server would hold the row for a sync of 0.1 ms in each sale, and so serve the last buyer after 0.4 s. */
+    @Test
+    @ExpectedFailure(issue = "long_queue_of_hot_row_times_out", message = "1205")
+    void lastBuyerOfALongQueueGetsTheRowWithinItsTimeout() {
+        List<SimulatedConnection> connections = openConnections(4000, "SET innodb_lock_wait_timeout = 1");
+
+        assertThatNoException().isThrownBy(() -> awaitSales(connections, List.of("BEGIN", DECREMENT, LOAD, "COMMIT"), 1));
+    }
+
+    @Test
+    void holdersOfDeltasThatGoOnToReadTheCounterEachSeeAnotherValue() {
+        int buyerCount = 1000;
+        List<SimulatedConnection> connections = openConnections(buyerCount, "BEGIN");
+        runSales(DECREMENT, 10);
+        List<CompletableFuture<Response>> sales = connections.stream().map(buyer -> buyer.submitStatement(DECREMENT)).toList();
+        assertThat(sales).allMatch(sale -> cluster.awaitResult(sale).summary().startsWith("changed 1"));
+
+        List<CompletableFuture<String>> values = connections.stream()
+                .map(buyer -> buyer.submitStatement("SELECT remaining FROM d.events WHERE id = 1")
+                        .thenCompose(read -> buyer.submitStatement("COMMIT")
+                                .thenApply(commit -> commit.errorNumber() + ": " + read.listKeys())))
+                .toList();
+
+        int stock = 10000 - 10 * BUYER_COUNT;
+        assertThat(values.stream().map(cluster::awaitResult).collect(toSet()))
+                .isEqualTo(IntStream.range(stock - buyerCount, stock)
+                        .mapToObj(value -> "0: [" + value + "]")
+                        .collect(toSet()));
+        assertRemaining(stock - buyerCount);
     }
 
     @Test
@@ -419,7 +452,19 @@ class HotRowTest {
     /** Each buyer commits {@code saleCount} transactions of {@code script}, and repeats those that fail. */
     private void runSales(String script, int saleCount) {
         List<String> statements = List.of(("BEGIN; " + script + "; COMMIT").split("; "));
-        cluster.awaitResult(CompletableFuture.allOf(buyers.stream()
+        awaitSales(buyers, statements, saleCount);
+    }
+
+    private List<SimulatedConnection> openConnections(int connectionCount, String firstStatement) {
+        List<SimulatedConnection> connections = IntStream.range(0, connectionCount)
+                .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
+                .toList();
+        connections.forEach(connection -> cluster.executeStatement(connection, firstStatement));
+        return connections;
+    }
+
+    private void awaitSales(List<SimulatedConnection> connections, List<String> statements, int saleCount) {
+        cluster.awaitResult(CompletableFuture.allOf(connections.stream()
                 .map(buyer -> runStatements(buyer, statements, 0, saleCount))
                 .toArray(CompletableFuture[]::new)));
     }
