@@ -79,7 +79,7 @@ With 1,200 buyers, `COUNTER_THEN_RELOAD` stopped for 4 to 20 s in two of two run
 | A waiter that left the queue, as in a move, counted as not reading it. | Only a transaction that commits or holds the row counts. |
 
 After the first two changes, three openings of 1,200 buyers on four shared cores had no second without sales, but one of two with 2,500 still stopped. The third cause was then shown in the simulator. With its fix, one opening of 2,500
-on an overloaded machine did not stop, and a second had not ended when the run was cut off, so that case is not confirmed. The figures of the preceding section precede all three changes. The upgrade of many deltas is still quadratic, so a sale that only later begins to read its counter can still stall. That was not measured.
+on an overloaded machine did not stop, and a second had not ended when the run was cut off, so that case is not confirmed. The figures of the preceding section precede all three changes. The upgrade of many deltas [was fixed later](bugs/upgrades-of-deltas-stall.md).
 
 ## Result
 

@@ -79,7 +79,9 @@ final class KeyLocks {
     void addLock(LockHolder holder, int index) {
         int keyHash = holder.getKeyHash(index);
         if (!tryReplaceWord(keyHash, FREE_WORD, createWord(keyHash, holder, index))) {
-            overflows.computeIfAbsent(keyHash >>> bucketShift, _ -> new OverflowLocks()).addLock(holder, holder.getLock(index));
+            overflows
+                    .computeIfAbsent(keyHash >>> bucketShift, _ -> new OverflowLocks())
+                    .addLock(holder, holder.getLock(index));
             overflowingBuckets.set(keyHash >>> bucketShift);
         }
     }

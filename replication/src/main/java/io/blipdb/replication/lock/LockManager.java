@@ -647,7 +647,8 @@ public final class LockManager {
         if (event instanceof LockEvent.Queued queued && !queued.isInstant()) {
             contention.recordConflict(queued.lock().toAccess().getContentionKey());
             if (queued.lock().mode() == RowLockMode.INCREMENT && !queued.isSingleStatement()) {
-                // Its node has seen the counter's first use, so the others need not each sell a unit under the row lock.
+                // Its node has seen the counter's first use, so the others need not each sell a unit under the row
+                // lock.
                 contention.recordCounterUse(queued.lock().key());
             }
         }

@@ -91,7 +91,9 @@ public final class LockOwner {
     /** Tells whether the transaction ends with its current statement, and then whether it yields in a deadlock. Its first lock command fixes that. */
     public void setSingleStatement(boolean isSingleStatement, boolean isYielding) {
         if (!hasSentCommand && !identity.isMovable()) {
-            OwnerIdentity chosen = !isSingleStatement ? OwnerIdentity.NONE : isYielding ? OwnerIdentity.YIELDING_STATEMENT : OwnerIdentity.SINGLE_STATEMENT;
+            OwnerIdentity chosen = !isSingleStatement
+                    ? OwnerIdentity.NONE
+                    : isYielding ? OwnerIdentity.YIELDING_STATEMENT : OwnerIdentity.SINGLE_STATEMENT;
             identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
     }

@@ -180,7 +180,8 @@ final class LockScheduler {
 
     /** An upgrade would otherwise close a cycle. A request for the key of {@code updateLock} takes over its position. */
     private static boolean precedesWaiters(LockHolder holder, Lock lock, @Nullable Lock updateLock) {
-        return holder.isUpgrade(lock) || (updateLock != null && lock.end() == null && updateLock.containsKey(lock.key()));
+        return holder.isUpgrade(lock)
+                || (updateLock != null && lock.end() == null && updateLock.containsKey(lock.key()));
     }
 
     /** Returns the end of the {@code locks} from {@code startIndex} that are granted together. */
@@ -257,7 +258,11 @@ final class LockScheduler {
         }
         listener.onEvent(
                 holder.memberId,
-                new LockEvent.Queued(holder.transactionId, request.awaitedLocks.getFirst(), holder.isInstant, holder.identity.isSingleStatement()));
+                new LockEvent.Queued(
+                        holder.transactionId,
+                        request.awaitedLocks.getFirst(),
+                        holder.isInstant,
+                        holder.identity.isSingleStatement()));
     }
 
     private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {
@@ -313,8 +318,7 @@ final class LockScheduler {
                 : null;
         releasePreemptibleLock(holder);
         if (lock != null) {
-            var request =
-                    new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
+            var request = new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
             addRequest(request);
             // The preempting request may get no lock after all.
             grantCandidates.add(request);

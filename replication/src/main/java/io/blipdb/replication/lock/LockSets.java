@@ -68,12 +68,14 @@ public final class LockSets {
         for (int index = 0; index < accesses.size(); index++) {
             Access access = accesses.get(index);
             if (access.kind() == AccessKind.REFERENCE || access.kind().needsLock()) {
-                (access.kind().needsLock() ? lockIndexes : referenceIndexes).putIfAbsent(new RowKey(access.key()), index);
+                (access.kind().needsLock() ? lockIndexes : referenceIndexes)
+                        .putIfAbsent(new RowKey(access.key()), index);
             }
         }
         return locks.stream()
-                .sorted(Comparator.comparingInt(lock -> (lock.mode() == RowLockMode.REFERENCE ? referenceIndexes : lockIndexes)
-                        .getOrDefault(new RowKey(lock.key()), Integer.MAX_VALUE)))
+                .sorted(Comparator.comparingInt(
+                        lock -> (lock.mode() == RowLockMode.REFERENCE ? referenceIndexes : lockIndexes)
+                                .getOrDefault(new RowKey(lock.key()), Integer.MAX_VALUE)))
                 .toList();
     }
 

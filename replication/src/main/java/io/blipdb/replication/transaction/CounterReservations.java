@@ -65,7 +65,8 @@ final class CounterReservations {
     boolean locksCounter(byte[] key) {
         LockPolicy policy = settings.getPolicy();
         return policy.order() == LockPolicy.Order.ACCESSES
-                || (policy.kind() == StatementKind.WRITE && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE)));
+                || (policy.kind() == StatementKind.WRITE
+                        && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE)));
     }
 
     /** A reservation shows that the counter is hot on another node. The holders of increment locks would wait for each other. */
@@ -186,8 +187,7 @@ final class CounterReservations {
             }
             Multiset<RowKey> others = manager.getTable().copyOtherReservations(owner, write.entry().key);
             byte[] value = write.value();
-            if (!others.isEmpty()
-                    && (value == null || !evaluator.areApplicableInAnyOrder(value, others))) {
+            if (!others.isEmpty() && (value == null || !evaluator.areApplicableInAnyOrder(value, others))) {
                 throw new TransactionException(
                         TransactionException.Reason.DEADLOCK,
                         "The write would falsify the guard of a delta whose transaction waits for this one",

@@ -512,7 +512,8 @@ final class TransactionData {
             services.contention().recordObservedCounter(entry.key);
         }
         // Beside an increment lock, a shared lock excludes the same. Only exclusive upgrades wait behind each other.
-        if (!lockAndRecord(entry, hasDelta && kind == AccessKind.SHARED ? AccessKind.EXCLUSIVE : kind, ColumnMask.ALL, policy)) {
+        if (!lockAndRecord(
+                entry, hasDelta && kind == AccessKind.SHARED ? AccessKind.EXCLUSIVE : kind, ColumnMask.ALL, policy)) {
             return false;
         }
         reserveMemory();

@@ -218,7 +218,9 @@ class LockTableTest {
 
         for (int id = 0; id < holderCount + waiterCount; id++) {
             Lock reservation = increment.withEscrow(new Escrow(id, 0, new RowKey(new byte[] {1})));
-            List<Lock> locks = id < holderCount ? List.of(row.withMode(RowLockMode.REFERENCE), increment, reservation) : List.of(Lock.ofInsert(createKey(id)), row);
+            List<Lock> locks = id < holderCount
+                    ? List.of(row.withMode(RowLockMode.REFERENCE), increment, reservation)
+                    : List.of(Lock.ofInsert(createKey(id)), row);
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
         }
         for (int id = 0; id < holderCount; id++) {

@@ -85,7 +85,8 @@ final class RestartPolicy {
 
     /** Leaves most of the statement's retries to attempts outside a chain. */
     boolean allowsChaining() {
-        return !hasDeadlocked && retryCount < MAX_CHAINED_ATTEMPT_COUNT
+        return !hasDeadlocked
+                && retryCount < MAX_CHAINED_ATTEMPT_COUNT
                 && session.getVariables().getInteger(SystemVariable.WSREP_RETRY_AUTOCOMMIT)
                         > 2 * MAX_CHAINED_ATTEMPT_COUNT;
     }
@@ -112,9 +113,7 @@ final class RestartPolicy {
     }
 
     private boolean canRetry(StatementPosition position) {
-        return position.ownsTransaction()
-                && attempt.isRepeatable()
-                && hasRetryLeft();
+        return position.ownsTransaction() && attempt.isRepeatable() && hasRetryLeft();
     }
 
     private boolean hasRetryLeft() {

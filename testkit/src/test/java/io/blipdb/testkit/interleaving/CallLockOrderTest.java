@@ -84,20 +84,26 @@ class CallLockOrderTest {
         IntStream.range(0, CLIENT_COUNT)
                 .mapToObj(index -> runStatements(
                         connections.get(index),
-                        Collections.nCopies(REPETITION_COUNT, scripts.apply(index).split("; ", -1)).stream()
+                        Collections.nCopies(
+                                        REPETITION_COUNT, scripts.apply(index).split("; ", -1))
+                                .stream()
                                 .flatMap(Stream::of)
-                                .iterator(), allowsDeadlocks))
+                                .iterator(),
+                        allowsDeadlocks))
                 .toList()
                 .forEach(cluster::awaitResult);
     }
 
-    private static CompletableFuture<Void> runStatements(SimulatedConnection connection, Iterator<String> statements, boolean allowsDeadlocks) {
+    private static CompletableFuture<Void> runStatements(
+            SimulatedConnection connection, Iterator<String> statements, boolean allowsDeadlocks) {
         if (!statements.hasNext()) {
             return CompletableFuture.allOf();
         }
         String sql = statements.next();
         return connection.submitStatement(sql).thenCompose(response -> {
-            assertThat(response.errorNumber()).as(sql).isIn(0, allowsDeadlocks && !sql.startsWith("CALL") ? Response.CONFLICT : 0);
+            assertThat(response.errorNumber())
+                    .as(sql)
+                    .isIn(0, allowsDeadlocks && !sql.startsWith("CALL") ? Response.CONFLICT : 0);
             return runStatements(connection, statements, allowsDeadlocks);
         });
     }

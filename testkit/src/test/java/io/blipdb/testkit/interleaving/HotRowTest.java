@@ -175,7 +175,8 @@ class HotRowTest {
     void lastBuyerOfALongQueueGetsTheRowWithinItsTimeout() {
         List<SimulatedConnection> connections = openConnections(4000, "SET innodb_lock_wait_timeout = 1");
 
-        assertThatNoException().isThrownBy(() -> awaitSales(connections, List.of("BEGIN", DECREMENT, LOAD, "COMMIT"), 1));
+        assertThatNoException()
+                .isThrownBy(() -> awaitSales(connections, List.of("BEGIN", DECREMENT, LOAD, "COMMIT"), 1));
     }
 
     @Test
@@ -183,7 +184,9 @@ class HotRowTest {
         int buyerCount = 1000;
         List<SimulatedConnection> connections = openConnections(buyerCount, "BEGIN");
         runSales(DECREMENT, 10);
-        List<CompletableFuture<Response>> sales = connections.stream().map(buyer -> buyer.submitStatement(DECREMENT)).toList();
+        List<CompletableFuture<Response>> sales = connections.stream()
+                .map(buyer -> buyer.submitStatement(DECREMENT))
+                .toList();
         assertThat(sales).allMatch(sale -> cluster.awaitResult(sale).summary().startsWith("changed 1"));
 
         List<CompletableFuture<String>> values = connections.stream()
