@@ -29,7 +29,7 @@ public final class Election {
     private final Sequencer sequencer;
     private final PreVoteRound preVote;
     private final ConditionTimer electionTimer;
-    private boolean suspecting;
+    private Suspicion suspicion = Suspicion.NONE;
     private boolean coldStart = true;
     private boolean hasEpochOffset;
     private LogPosition candidateLast = LogPosition.ZERO;
@@ -48,7 +48,7 @@ public final class Election {
     }
 
     public boolean isSuspecting() {
-        return suspecting;
+        return suspicion != Suspicion.NONE;
     }
 
     public void onStatus(Peer sender) {
@@ -65,7 +65,7 @@ public final class Election {
             return;
         }
         long epoch = replica.getPromisedEpoch();
-        if (monitor.evaluateSuspicion() || sender.getId() == Epochs.getOwnerId(epoch)) {
+        if (monitor.evaluateSuspicion() != Suspicion.NONE || sender.getId() == Epochs.getOwnerId(epoch)) {
             context.messenger().sendMessage(sender.getId(), new Message.PreVoteGrant(request.nonce(), epoch));
         }
     }
@@ -75,16 +75,15 @@ public final class Election {
     }
 
     public void advanceState() {
-        boolean wasSuspecting = suspecting;
-        suspecting = monitor.evaluateSuspicion();
-        if (suspecting && !wasSuspecting && replica.getRole() == Role.SEQUENCER && LocalFitness.isSlow(context)) {
-            context.events()
-                    .emit(
-                            GroupEvent.Kind.HANDOVER,
-                            "resigning as the sequencer, because its thread stalls for %.0f%% of the time"
-                                    .formatted(100 * context.clock().getStallShare()));
+        boolean wasSuspecting = isSuspecting();
+        suspicion = monitor.evaluateSuspicion();
+        if (isSuspecting() && !wasSuspecting && replica.getRole() == Role.SEQUENCER) {
+            context.events().emit(GroupEvent.Kind.HANDOVER, "resigning as the sequencer, because " + LocalFitness.describeImpairment(context));
         }
         coldStart = coldStart && context.findSequencer() == null;
+        if (coldStart && context.findSequencerOrCandidate() != null) {
+            monitor.recordColdElection();
+        }
         switch (replica.getRole()) {
             case STARTING -> {}
             case FOLLOWER -> advanceFollower();
@@ -94,7 +93,7 @@ public final class Election {
     }
 
     private void advanceFollower() {
-        boolean requested = suspecting && peers.canElect(Election::needsNewEpoch);
+        boolean requested = isSuspecting() && peers.canElect(Election::needsNewEpoch);
         campaignAfter(
                 requested, requested ? computeRank() * 2L * context.timeouts().heartbeatNanos() : 0);
     }
@@ -105,13 +104,14 @@ public final class Election {
         for (Peer peer : peers.getRemotes()) {
             higherPromiseExists |= peer.getStatus().promisedEpoch() > replica.getPromisedEpoch();
         }
-        campaignAfter(higherPromiseExists && !suspecting, monitor.getTimeoutNanos());
+        campaignAfter(higherPromiseExists && !isSuspecting(), monitor.getTimeoutNanos());
     }
 
     private void campaignAfter(boolean condition, long delayNanos) {
         if (!electionTimer.hasHeld(condition, delayNanos)) {
             preVote.cancel();
         } else if (preVote.collectGrants()) {
+            context.events().emit(GroupEvent.Kind.HANDOVER, "starting an election, because " + suspicion.getElectionReason());
             announceEpoch(createEpoch());
         }
     }
@@ -135,7 +135,7 @@ public final class Election {
         replica.promiseEpoch(epoch);
         replica.changeRole(Role.CANDIDATE);
         electionTimer.reset();
-        suspecting = false;
+        suspicion = Suspicion.NONE;
         candidateMembership = replica.getMembership();
         candidateProgressNanos = context.clock().getNowNanos();
     }

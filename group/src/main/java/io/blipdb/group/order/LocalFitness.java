@@ -33,6 +33,23 @@ public final class LocalFitness {
         return context.clock().getNowNanos() > COLD_START_NANOS && exceedsStallShare(context, SLOW_SHARE);
     }
 
+    /** Returns the most important reason for which another member can have a better score. */
+    static String describeImpairment(NodeContext context) {
+        int fitness = context.peers().getLocal().getStatus().fitness();
+        if (!Fitness.isVoting(fitness) || Fitness.isLeaving(fitness)) {
+            return "it is leaving or has no vote";
+        }
+        if (!Fitness.isCaughtUp(fitness)) {
+            return "it has not caught up";
+        }
+        if (!Fitness.isHealthy(fitness)) {
+            return context.clock().isStarved() ? "it is starved of CPU" : "its disk has stalled";
+        }
+        return isSlow(context)
+                ? "its thread stalls for %.0f%% of the time".formatted(100 * context.clock().getStallShare())
+                : "another member has better links";
+    }
+
     private static boolean exceedsStallShare(NodeContext context, double limit) {
         return context.clock().getStallShare() > limit
                 && context.replica().getMembership().clusterVersion() >= VersionRange.VERSION_5;

@@ -22,6 +22,14 @@ public final class SequencerMonitor {
     /** A sequencer without a route is suspected after this fraction of the timeout, plus the jitter of the links. */
     private static final int UNREACHABLE_TIMEOUT_DIVISOR = 20;
 
+    /**
+     * New processes stall for up to 200 ms while they load classes, and their links have no jitter on record yet. For this
+     * many handover timeouts after their first election, only a timeout with {@link #COLD_BACKOFF_SHIFT} applies.
+     */
+    private static final int COLD_EPOCH_TIMEOUTS = 50;
+
+    private static final int COLD_BACKOFF_SHIFT = 2;
+
     private final NodeContext context;
     private final Replica replica;
     private final Peers peers;
@@ -32,6 +40,7 @@ public final class SequencerMonitor {
     private long observedEpoch;
     private long confirmedNanos;
     private long reachableNanos = ProtocolClock.NEVER;
+    private long coldEpochNanos = ProtocolClock.NEVER;
     private int recentEpochCount;
 
     public SequencerMonitor(NodeContext context, Outbox outbox) {
@@ -48,15 +57,24 @@ public final class SequencerMonitor {
 
     /** Doubles with each recent handover after the first, so that slow disks or links can still finish an election. */
     long getTimeoutNanos() {
-        return context.timeouts().handoverNanos() << Math.max(0, recentEpochCount - 1);
+        return context.timeouts().handoverNanos() << Math.max(isEpochCold() ? COLD_BACKOFF_SHIFT : 0, recentEpochCount - 1);
     }
 
-    boolean evaluateSuspicion() {
+    /** Records that the promised epoch has a candidate, and that this process has known no sequencer before. */
+    void recordColdElection() {
+        coldEpochNanos = clock.getNowNanos();
+    }
+
+    private boolean isEpochCold() {
+        return !clock.hasElapsed(coldEpochNanos, COLD_EPOCH_TIMEOUTS * context.timeouts().handoverNanos());
+    }
+
+    Suspicion evaluateSuspicion() {
         trackEpoch();
         return switch (replica.getRole()) {
-            case STARTING, CANDIDATE -> false;
-            case FOLLOWER -> suspectsEpochOwner();
-            case SEQUENCER -> shouldResign();
+            case STARTING, CANDIDATE -> Suspicion.NONE;
+            case FOLLOWER -> evaluateEpochOwner();
+            case SEQUENCER -> shouldResign() ? Suspicion.RESIGNATION : Suspicion.NONE;
         };
     }
 
@@ -72,28 +90,33 @@ public final class SequencerMonitor {
             recentEpochCount = Math.min(recentEpochCount + 1, MAX_BACKOFF_SHIFT + 1);
             backoffDecay.restart();
         }
+        coldEpochNanos = ProtocolClock.NEVER;
         observedEpoch = epoch;
         confirmedNanos = clock.getNowNanos();
         reachableNanos = ProtocolClock.NEVER;
         successorTimer.reset();
     }
 
-    private boolean suspectsEpochOwner() {
+    private Suspicion evaluateEpochOwner() {
         Peer owner = peers.getPeer(Epochs.getOwnerId(observedEpoch));
         if (observedEpoch == 0 || owner.isLocal()) {
-            return true;
+            return Suspicion.NO_SEQUENCER;
         }
         Status status = owner.getStatus();
         if (status.promisedEpoch() == observedEpoch) {
             if (!status.role().claimsEpoch() || status.suspecting()) {
-                return true;
+                return status.role().claimsEpoch() ? Suspicion.RESIGNATION : Suspicion.NO_SEQUENCER;
             }
             // An echo, not just a heartbeat: a sequencer that sends but cannot receive is useless too.
             confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
         }
-        return hasLostRoute(owner)
-                || clock.hasElapsed(confirmedNanos, getTimeoutNanos())
-                || outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos();
+        if (hasLostRoute(owner) && !isEpochCold()) {
+            return Suspicion.LOST_ROUTE;
+        }
+        if (clock.hasElapsed(confirmedNanos, getTimeoutNanos())) {
+            return Suspicion.NO_ECHO;
+        }
+        return outbox.getUnorderedAgeNanos() >= 2 * getTimeoutNanos() ? Suspicion.UNORDERED_SUBMISSION : Suspicion.NONE;
     }
 
     /**

@@ -107,7 +107,7 @@ class SequencerMonitorTest {
         do {
             member.runForMillis(5, () -> {});
             elapsedMillis += 5;
-        } while (elapsedMillis < NEVER_MILLIS && !monitor.evaluateSuspicion());
+        } while (elapsedMillis < NEVER_MILLIS && monitor.evaluateSuspicion() == Suspicion.NONE);
         return elapsedMillis;
     }
 }
