@@ -81,9 +81,6 @@ public final class Election {
             context.events().emit(GroupEvent.Kind.HANDOVER, "resigning as the sequencer, because " + LocalFitness.describeImpairment(context));
         }
         coldStart = coldStart && context.findSequencer() == null;
-        if (coldStart && context.findSequencerOrCandidate() != null) {
-            monitor.recordColdElection();
-        }
         switch (replica.getRole()) {
             case STARTING -> {}
             case FOLLOWER -> advanceFollower();

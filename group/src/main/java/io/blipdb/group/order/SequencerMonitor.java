@@ -22,14 +22,6 @@ public final class SequencerMonitor {
     /** A sequencer without a route is suspected after this fraction of the timeout, plus the jitter of the links. */
     private static final int UNREACHABLE_TIMEOUT_DIVISOR = 20;
 
-    /**
-     * New processes stall for up to 200 ms while they load classes, and their links have no jitter on record yet. For this
-     * many handover timeouts after their first election, only a timeout with {@link #COLD_BACKOFF_SHIFT} applies.
-     */
-    private static final int COLD_EPOCH_TIMEOUTS = 50;
-
-    private static final int COLD_BACKOFF_SHIFT = 2;
-
     private final NodeContext context;
     private final Replica replica;
     private final Peers peers;
@@ -40,7 +32,6 @@ public final class SequencerMonitor {
     private long observedEpoch;
     private long confirmedNanos;
     private long reachableNanos = ProtocolClock.NEVER;
-    private long coldEpochNanos = ProtocolClock.NEVER;
     private int recentEpochCount;
 
     public SequencerMonitor(NodeContext context, Outbox outbox) {
@@ -57,16 +48,7 @@ public final class SequencerMonitor {
 
     /** Doubles with each recent handover after the first, so that slow disks or links can still finish an election. */
     long getTimeoutNanos() {
-        return context.timeouts().handoverNanos() << Math.max(isEpochCold() ? COLD_BACKOFF_SHIFT : 0, recentEpochCount - 1);
-    }
-
-    /** Records that the promised epoch has a candidate, and that this process has known no sequencer before. */
-    void recordColdElection() {
-        coldEpochNanos = clock.getNowNanos();
-    }
-
-    private boolean isEpochCold() {
-        return !clock.hasElapsed(coldEpochNanos, COLD_EPOCH_TIMEOUTS * context.timeouts().handoverNanos());
+        return context.timeouts().handoverNanos() << Math.max(0, recentEpochCount - 1);
     }
 
     Suspicion evaluateSuspicion() {
@@ -90,7 +72,6 @@ public final class SequencerMonitor {
             recentEpochCount = Math.min(recentEpochCount + 1, MAX_BACKOFF_SHIFT + 1);
             backoffDecay.restart();
         }
-        coldEpochNanos = ProtocolClock.NEVER;
         observedEpoch = epoch;
         confirmedNanos = clock.getNowNanos();
         reachableNanos = ProtocolClock.NEVER;
@@ -110,7 +91,7 @@ public final class SequencerMonitor {
             // An echo, not just a heartbeat: a sequencer that sends but cannot receive is useless too.
             confirmedNanos = Math.max(confirmedNanos, owner.getEchoNanos());
         }
-        if (hasLostRoute(owner) && !isEpochCold()) {
+        if (hasLostRoute(owner)) {
             return Suspicion.LOST_ROUTE;
         }
         if (clock.hasElapsed(confirmedNanos, getTimeoutNanos())) {

@@ -36,13 +36,7 @@ public final class LoadedGroup {
     private final List<ModelServer> servers = new ArrayList<>();
     private final List<Transaction> transactions = new ArrayList<>();
 
-    /** Starts the load once the founding no longer affects the timeouts. */
     public LoadedGroup(int memberCount, Hardware hardware, long seed) {
-        this(memberCount, hardware, seed, 10_000);
-    }
-
-    /** Starts the load {@code idleMillis} after the processes. */
-    public LoadedGroup(int memberCount, Hardware hardware, long seed, long idleMillis) {
         events = new EventQueue(seed);
         List<Member> configured = IntStream.range(0, memberCount)
                 .mapToObj(id -> new Member(id, "node" + id, "model", id + 1, "", 1))
@@ -62,7 +56,8 @@ public final class LoadedGroup {
                     sender.links.add(new ModelLink(events, sender, receiver, hardware.linkBytesPerSecond())));
             sender.group.start(DeliveryPosition.INITIAL, servers.get(sender.id));
         }
-        events.runUntil(MILLISECONDS.toNanos(idleMillis));
+        // The founding counts as a recent handover.
+        events.runUntil(MILLISECONDS.toNanos(10_000));
         runForMillis(300);
         transactions.clear();
     }
