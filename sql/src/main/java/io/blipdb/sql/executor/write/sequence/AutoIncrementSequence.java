@@ -131,14 +131,17 @@ public final class AutoIncrementSequence {
 
     private CompletableFuture<?> reserveValues(long maxValue) {
         if (pendingReservation.isDone()) {
-            long valueCount =
-                    waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
-            var request =
-                    new Reservations.Request(token, minimum, waitingClaims.size(), valueCount, chunkSize, maxValue);
+            long requestedChunkSize = chunkSize;
             chunkSize = Math.round(meanValueCount);
-            pendingReservation = source.reserveValues(request).whenComplete((result, _) -> endReservation(result));
+            pendingReservation = source.reserveValues(() -> createRequest(requestedChunkSize, maxValue)).whenComplete((result, _) -> endReservation(result));
         }
         return pendingReservation;
+    }
+
+    /** Includes the statements that arrived while the reservation waited for the lock, or they would queue again. */
+    private synchronized Reservations.Request createRequest(long requestedChunkSize, long maxValue) {
+        long valueCount = waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
+        return new Reservations.Request(token, minimum, waitingClaims.size(), valueCount, requestedChunkSize, maxValue);
     }
 
     /** A null {@code result} is a failure, which the waiting statements receive. */

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.write.sequence;
 import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.Transaction;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The counter of a temporary table. Its only sequence sees every value, so it needs no highest value. */
 public final class MemoryCounter implements SequenceSource {
@@ -14,8 +15,8 @@ public final class MemoryCounter implements SequenceSource {
     }
 
     @Override
-    public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
-        reservations = reservations.reserve(request, UnsignedLongs.max(firstValue, reservations.end()), 0, _ -> true);
+    public CompletableFuture<Reservations> reserveValues(Supplier<Reservations.Request> requestSupplier) {
+        reservations = reservations.reserve(requestSupplier.get(), UnsignedLongs.max(firstValue, reservations.end()), 0, _ -> true);
         return CompletableFuture.completedFuture(reservations);
     }
 

@@ -10,6 +10,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,8 @@ public final class StoredCounter implements SequenceSource {
     }
 
     @Override
-    public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
-        return CompletableFuture.supplyAsync(() -> commitReservation(request), Thread::startVirtualThread);
+    public CompletableFuture<Reservations> reserveValues(Supplier<Reservations.Request> requestSupplier) {
+        return CompletableFuture.supplyAsync(() -> commitReservation(requestSupplier), Thread::startVirtualThread);
     }
 
     @Override
@@ -49,9 +50,9 @@ public final class StoredCounter implements SequenceSource {
         transaction.raiseMaximum(highestValueKey, value);
     }
 
-    private Reservations commitReservation(Reservations.Request request) {
+    private Reservations commitReservation(Supplier<Reservations.Request> requestSupplier) {
         try {
-            return manager.executeBlocking(transaction -> applyRequest(transaction, request));
+            return manager.executeBlocking(transaction -> applyRequest(transaction, requestSupplier));
         } catch (TransactionException failure) {
             // The outcome of the waiting statement is known, whatever became of the reservation.
             throw failure.getReason() == Reason.OUTCOME_UNKNOWN
@@ -62,11 +63,11 @@ public final class StoredCounter implements SequenceSource {
         }
     }
 
-    private Reservations applyRequest(Transaction transaction, Reservations.Request request) {
+    private Reservations applyRequest(Transaction transaction, Supplier<Reservations.Request> requestSupplier) {
         byte[] counter = transaction.get(counterKey, ColumnMask.ALL, LockMode.EXCLUSIVE);
         Reservations previous = decodeReservations(transaction.get(reservationsKey, ColumnMask.ALL, LockMode.PLAIN));
         Reservations next = previous.reserve(
-                request,
+                requestSupplier.get(),
                 counter == null ? 1 : Longs.fromByteArray(counter),
                 manager.getLocalMemberId(),
                 manager::isMemberInView);

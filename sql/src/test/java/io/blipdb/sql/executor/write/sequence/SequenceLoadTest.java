@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,12 +51,15 @@ class SequenceLoadTest {
         }
 
         @Override
-        public CompletableFuture<Reservations> reserveValues(Reservations.Request request) {
+        public CompletableFuture<Reservations> reserveValues(Supplier<Reservations.Request> requestSupplier) {
             var result = new CompletableFuture<Reservations>();
             counterUnlockMicros = Math.max(counterUnlockMicros, nowMicros) + commitMicros;
-            scheduleEvent(counterUnlockMicros, () -> {
-                reservations = reservations.reserve(request, Math.max(1, reservations.end()), memberId, _ -> true);
-                result.complete(reservations);
+            scheduleEvent(counterUnlockMicros - commitMicros, () -> {
+                Reservations.Request request = requestSupplier.get();
+                scheduleEvent(nowMicros + commitMicros, () -> {
+                    reservations = reservations.reserve(request, Math.max(1, reservations.end()), memberId, _ -> true);
+                    result.complete(reservations);
+                });
             });
             return result;
         }
@@ -100,6 +104,18 @@ class SequenceLoadTest {
         statementCount = 40 * statementsPerSecond;
 
         assertStatementsSeldomWait(nodeCount, statementsPerSecond, skew, 1, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 3000, 1", "25, 14000, 1", "25, 14000, 3", "69, 14000, 2"})
+    void firstStatementsQueueForCounterOnlyOnce(int nodeCount, int statementsPerSecond, int skew) {
+        commitMicros = 100_000;
+        statementCount = 20 * statementsPerSecond;
+
+        runStatements(nodeCount, statementsPerSecond, skew, 1, 0);
+
+        // A statement can also just miss the reservation that its own node is committing.
+        assertThat(longestWaitMicros).isLessThanOrEqualTo((nodeCount + 1) * commitMicros);
     }
 
     /** A SMALLINT UNSIGNED keeps only 15 values ready, which the other nodes use before a reservation returns. */
