@@ -23,6 +23,9 @@ public record Target(
         String password,
         String database,
         @Nullable Path tlsCertificateAuthority) {
+    /** How many connections to open at once. It is within the default accept backlog of MySQL and MariaDB. */
+    public static final int MAX_PENDING_LOGINS_PER_NODE = 64;
+
     public Target {
         checkArgument(!endpoints.isEmpty() && endpoints.size() <= 64, "endpoints must name 1 to 64 nodes");
         checkArgument(

@@ -12,9 +12,8 @@ import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,19 +72,25 @@ public final class HotSale {
         int nodeCount = target.endpoints().size();
         int buyerCount = connectionsPerNode * nodeCount;
         var ledger = new SaleLedger(pattern, stock, buyerCount);
-        List<Connection> connections = new ArrayList<>();
+        var connections = new Connection[buyerCount + 1];
+        var loginPermits = new Semaphore(Target.MAX_PENDING_LOGINS_PER_NODE);
         HotSaleResult.Timing timing;
         try {
-            for (int index = 0; index <= buyerCount; index++) {
-                connections.add(target.openConnection(index % nodeCount));
-                setIsolation(connections.getLast());
-            }
+            ParallelTasks.runAll(connections.length, index -> {
+                loginPermits.acquireUninterruptibly();
+                try {
+                    connections[index] = target.openConnection(index % nodeCount);
+                    setIsolation(connections[index]);
+                } finally {
+                    loginPermits.release();
+                }
+            });
             boolean isSerializable =
-                    connections.getFirst().getTransactionIsolation() == Connection.TRANSACTION_SERIALIZABLE;
+                    connections[0].getTransactionIsolation() == Connection.TRANSACTION_SERIALIZABLE;
             var activeBuyers = new CountDownLatch(buyerCount);
             var meter = new SaleMeter(nodeCount, warmup, duration);
-            ParallelTasks.runAll(connections.size(), index -> {
-                try (Statement statement = connections.get(index).createStatement()) {
+            ParallelTasks.runAll(connections.length, index -> {
+                try (Statement statement = connections[index].createStatement()) {
                     if (index < buyerCount) {
                         serveBuyers(statement, index % nodeCount, isSerializable, ledger, meter);
                     } else {
@@ -94,13 +99,15 @@ public final class HotSale {
                 } finally {
                     // The other buyers would wait for the locks of one that has failed.
                     activeBuyers.countDown();
-                    connections.get(index).close();
+                    connections[index].close();
                 }
             });
             timing = meter.summarizeTiming();
         } finally {
             for (Connection connection : connections) {
-                connection.close();
+                if (connection != null) {
+                    connection.close();
+                }
             }
         }
         verifySales(ledger);

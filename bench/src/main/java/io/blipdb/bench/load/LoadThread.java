@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class LoadThread implements AutoCloseable {
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final int poolSize;
     private double writeRate;
+    private final int loginsPerRound;
     private long startNanos;
     private long nextArrivalNanos;
     private long rampNanos;
@@ -45,13 +47,18 @@ final class LoadThread implements AutoCloseable {
                 pools.add(new ConnectionPool(connector, nodeIndex, nodeCount));
             }
         }
-        this.poolSize = options.connectionsPerNode() * nodeCount / (options.threadCount() * pools.size());
+        int threadsPerNode = options.threadCount() * pools.size() / nodeCount;
+        this.poolSize = options.connectionsPerNode() / threadsPerNode;
+        this.loginsPerRound = Math.max(1, Target.MAX_PENDING_LOGINS_PER_NODE / threadsPerNode);
     }
 
-    /** Opens the connections in rounds of one per node, which stays within any server's accept backlog. */
+    /** Opens the connections in rounds, each with this thread's share of the pending logins of each node. */
     void openConnections() {
-        for (int round = 0; round < poolSize; round++) {
-            pools.stream().map(ConnectionPool::addConnection).toList().forEach(CompletableFuture::join);
+        for (int openCount = 0; openCount < poolSize; openCount += loginsPerRound) {
+            IntStream.range(0, Math.min(loginsPerRound, poolSize - openCount) * pools.size())
+                    .mapToObj(index -> pools.get(index % pools.size()).addConnection())
+                    .toList()
+                    .forEach(CompletableFuture::join);
         }
     }
 
