@@ -18,28 +18,22 @@ import org.slf4j.LoggerFactory;
 final class HeapPrefaulter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);
 
-    /** Limits the thread to a tenth of a core. Unpaced, it took a core from the event loops for up to half a second. */
-    private static final int PAUSE_PER_WORK_RATIO = 9;
+    static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long UNCOMMIT_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private final PrefaultPolicy policy;
 
     private final Thread thread =
             Thread.ofPlatform().name("heap-prefaulter").daemon().unstarted(this::runLoop);
-    private volatile long goalBytes;
     private volatile long prefaultedBytes;
 
-    private HeapPrefaulter() {}
+    private HeapPrefaulter(PrefaultPolicy policy) {
+ this.policy = policy;
+ }
 
-    static HeapPrefaulter start() {
-        HeapPrefaulter prefaulter = new HeapPrefaulter();
+    static HeapPrefaulter start(PrefaultPolicy policy) {
+        HeapPrefaulter prefaulter = new HeapPrefaulter(policy);
         prefaulter.thread.start();
         return prefaulter;
-    }
-
-    /** Has the pages between the committed heap and {@code newGoalBytes} allocated in the background. */
-    void setGoalBytes(long newGoalBytes) {
-        goalBytes = newGoalBytes;
-        LockSupport.unpark(thread);
     }
 
     long getPrefaultedBytes() {
@@ -53,22 +47,25 @@ final class HeapPrefaulter {
             int committedCount = 0;
             while (true) {
                 int previousCount = committedCount;
-                committedCount = (int) (Runtime.getRuntime().totalMemory() / HUGE_PAGE_BYTES);
+                long committedBytes = Runtime.getRuntime().totalMemory();
+                policy.recordCommittedBytes(committedBytes);
+                committedCount = (int) (committedBytes / HUGE_PAGE_BYTES);
                 if (committedCount < previousCount) {
                     // The freed pages can be anywhere in the file.
                     allocatedPages.clear();
                 }
                 int nextIndex = allocatedPages.nextClearBit(committedCount);
                 prefaultedBytes = nextIndex * HUGE_PAGE_BYTES;
-                boolean isBelowGoal = prefaultedBytes + HUGE_PAGE_BYTES <= goalBytes;
+                boolean isBelowGoal = prefaultedBytes + HUGE_PAGE_BYTES <= policy.getGoalBytes();
                 int pageIndex = isBelowGoal ? nextIndex : allocatedPages.nextClearBit(0);
                 if (isBelowGoal || pageIndex < committedCount) {
                     long startNanos = System.nanoTime();
                     heapFile.allocateRange(pageIndex * HUGE_PAGE_BYTES);
                     allocatedPages.set(pageIndex);
-                    LockSupport.parkNanos(PAUSE_PER_WORK_RATIO * (System.nanoTime() - startNanos));
+                    long workNanos = System.nanoTime() - startNanos;
+                    LockSupport.parkNanos(policy.computePauseNanos(committedBytes, prefaultedBytes, workNanos));
                 } else {
-                    LockSupport.parkNanos(UNCOMMIT_CHECK_NANOS);
+                    LockSupport.parkNanos(POLL_INTERVAL_NANOS);
                 }
             }
         } catch (IOException failure) {

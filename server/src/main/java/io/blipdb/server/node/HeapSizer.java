@@ -20,7 +20,6 @@ public final class HeapSizer {
     private static final long MAX_STEP_BYTES = 128L << 20;
 
     private static final long RESERVE_BYTES = 128L << 20;
-    private static final long MAX_PREFAULT_BYTES = 1L << 30;
 
     /**
      * A young collection takes about 0.1 s of CPU whatever the limit, so beyond this interval more memory gains little.
@@ -29,10 +28,10 @@ public final class HeapSizer {
 
     private static final HeapSizer INSTANCE = new HeapSizer();
 
-    private final HeapPrefaulter prefaulter = HeapPrefaulter.start();
+    private final PrefaultPolicy prefaultPolicy = new PrefaultPolicy();
+    private final HeapPrefaulter prefaulter = HeapPrefaulter.start(prefaultPolicy);
     private final Stopwatch sinceCollection = Stopwatch.createStarted();
     private long limitBytes = INITIAL_BYTES;
-    private long peakCommittedBytes;
     private long targetBytes = Runtime.getRuntime().maxMemory();
 
     private HeapSizer() {}
@@ -48,6 +47,17 @@ public final class HeapSizer {
     /** Sets the size to which the soft limit of this process grows. Live data may take the heap beyond it. */
     public static void setTargetBytes(long targetBytes) {
         INSTANCE.updateSoftLimit(targetBytes);
+        INSTANCE.prefaultPolicy.setLimits(targetBytes, 0);
+    }
+
+    /** Like {@link #setTargetBytes}, for a node, whose heap can grow by hundreds of MiB in the first second of a load. */
+    static void setNodeTargetBytes(long targetBytes) {
+        INSTANCE.updateSoftLimit(targetBytes);
+        INSTANCE.prefaultPolicy.setLimits(targetBytes, computeNodeLeadBytes(targetBytes));
+    }
+
+    static long computeNodeLeadBytes(long targetBytes) {
+        return targetBytes / 4;
     }
 
     private synchronized void recordCollection() {
@@ -64,8 +74,5 @@ public final class HeapSizer {
         limitBytes = Math.min(targetBytes, limitBytes);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
-        peakCommittedBytes = Math.max(peakCommittedBytes, Runtime.getRuntime().totalMemory());
-        prefaulter.setGoalBytes(
-                Math.min(targetBytes, peakCommittedBytes + Math.min(peakCommittedBytes, MAX_PREFAULT_BYTES)));
     }
 }

@@ -74,7 +74,7 @@ public final class Node {
         new RestoreMarker(config.dataDirectory()).checkAbsent();
         NodeResources resources = layers.getResources();
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
-        HeapSizer.setTargetBytes(resources.getHeapTargetBytes());
+        HeapSizer.setNodeTargetBytes(resources.getHeapTargetBytes());
         // Credentials are read first, so that a bad one stops the node before it joins a view.
         if (config.learner() != null) {
             config.getCredentials().checkCertificate(config.learner().identity());
