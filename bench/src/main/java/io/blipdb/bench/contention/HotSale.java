@@ -85,8 +85,7 @@ public final class HotSale {
                     loginPermits.release();
                 }
             });
-            boolean isSerializable =
-                    connections[0].getTransactionIsolation() == Connection.TRANSACTION_SERIALIZABLE;
+            boolean isSerializable = connections[0].getTransactionIsolation() == Connection.TRANSACTION_SERIALIZABLE;
             var activeBuyers = new CountDownLatch(buyerCount);
             var meter = new SaleMeter(nodeCount, warmup, duration);
             ParallelTasks.runAll(connections.length, index -> {

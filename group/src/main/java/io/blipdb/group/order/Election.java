@@ -78,7 +78,10 @@ public final class Election {
         boolean wasSuspecting = isSuspecting();
         suspicion = monitor.evaluateSuspicion();
         if (isSuspecting() && !wasSuspecting && replica.getRole() == Role.SEQUENCER) {
-            context.events().emit(GroupEvent.Kind.HANDOVER, "resigning as the sequencer, because " + LocalFitness.describeImpairment(context));
+            context.events()
+                    .emit(
+                            GroupEvent.Kind.HANDOVER,
+                            "resigning as the sequencer, because " + LocalFitness.describeImpairment(context));
         }
         coldStart = coldStart && context.findSequencer() == null;
         switch (replica.getRole()) {
@@ -108,7 +111,8 @@ public final class Election {
         if (!electionTimer.hasHeld(condition, delayNanos)) {
             preVote.cancel();
         } else if (preVote.collectGrants()) {
-            context.events().emit(GroupEvent.Kind.HANDOVER, "starting an election, because " + suspicion.getElectionReason());
+            context.events()
+                    .emit(GroupEvent.Kind.HANDOVER, "starting an election, because " + suspicion.getElectionReason());
             announceEpoch(createEpoch());
         }
     }

@@ -46,7 +46,8 @@ public final class LocalFitness {
             return context.clock().isStarved() ? "it is starved of CPU" : "its disk has stalled";
         }
         return isSlow(context)
-                ? "its thread stalls for %.0f%% of the time".formatted(100 * context.clock().getStallShare())
+                ? "its thread stalls for %.0f%% of the time"
+                        .formatted(100 * context.clock().getStallShare())
                 : "another member has better links";
     }
 

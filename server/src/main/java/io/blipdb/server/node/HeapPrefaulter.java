@@ -27,8 +27,8 @@ final class HeapPrefaulter {
     private volatile long prefaultedBytes;
 
     private HeapPrefaulter(PrefaultPolicy policy) {
- this.policy = policy;
- }
+        this.policy = policy;
+    }
 
     static HeapPrefaulter start(PrefaultPolicy policy) {
         HeapPrefaulter prefaulter = new HeapPrefaulter(policy);

@@ -27,13 +27,15 @@ final class PrefaultPolicy {
 
     /** Returns the size up to which the heap's file is to be allocated. */
     synchronized long getGoalBytes() {
-        return Math.min(targetBytes, peakCommittedBytes + Math.min(Math.max(peakCommittedBytes, minLeadBytes), MAX_LEAD_BYTES));
+        return Math.min(
+                targetBytes, peakCommittedBytes + Math.min(Math.max(peakCommittedBytes, minLeadBytes), MAX_LEAD_BYTES));
     }
 
     /** Returns the pause after a page that took {@code workNanos}, which is 0 while the heap is close behind. */
     synchronized long computePauseNanos(long committedBytes, long prefaultedBytes, long workNanos) {
         long leadBytes = prefaultedBytes - committedBytes;
-        boolean isUrgent = prefaultedBytes + HeapFile.HUGE_PAGE_BYTES <= getGoalBytes() && leadBytes < Math.min(minLeadBytes, MAX_LEAD_BYTES) * 3 / 4;
+        boolean isUrgent = prefaultedBytes + HeapFile.HUGE_PAGE_BYTES <= getGoalBytes()
+                && leadBytes < Math.min(minLeadBytes, MAX_LEAD_BYTES) * 3 / 4;
         return isUrgent ? 0 : PAUSE_PER_WORK_RATIO * workNanos;
     }
 }

@@ -2,7 +2,6 @@ package io.blipdb.group.transport.tcp;
 
 import io.blipdb.group.transport.MalformedPacketException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,12 @@ final class PacketCompression {
 
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private final byte[] blockBuffer = new byte[LZ4.fastCompressor().maxCompressedLength(MAX_BODY_BYTES)];
-    private final ByteBuffer packetBuffer = ByteBuffer.allocate(MAX_HEADER_BYTES + MAX_BODY_BYTES);
+    // All three are direct. A JNI call that pins a heap array waits while a collection is pending, which took up to 150
+    // ms.
+    private final ByteBuffer bodyBuffer = ByteBuffer.allocateDirect(MAX_BODY_BYTES);
+    private final ByteBuffer blockBuffer =
+            ByteBuffer.allocateDirect(LZ4.fastCompressor().maxCompressedLength(MAX_BODY_BYTES));
+    private final ByteBuffer packetBuffer = ByteBuffer.allocateDirect(MAX_HEADER_BYTES + MAX_BODY_BYTES);
     private byte @Nullable [] lastBody;
     private byte @Nullable [] lastBlock;
 
@@ -40,9 +43,13 @@ final class PacketCompression {
             return null;
         }
         if (body != lastBody) {
-            int blockBytes = LZ4.fastCompressor().compress(body, blockBuffer);
+            LZ4.fastCompressor().compress(bodyBuffer.clear().put(body).flip(), blockBuffer.clear());
             lastBody = body;
-            lastBlock = blockBytes > body.length - body.length / 8 ? null : Arrays.copyOf(blockBuffer, blockBytes);
+            lastBlock = null;
+            if (blockBuffer.position() <= body.length - body.length / 8) {
+                lastBlock = new byte[blockBuffer.position()];
+                blockBuffer.get(0, lastBlock);
+            }
         }
         return lastBlock;
     }

@@ -25,6 +25,15 @@ class PacketCompressionTest {
                 .isEqualTo(ByteBuffer.wrap(Bytes.concat(HEADER, BODY)));
     }
 
+    /** JNI pins a heap buffer, for which it waits while a collection is pending. */
+    @Test
+    void packetIsRestoredOutsideTheHeap() {
+        assertThat(compression
+                        .decompressPacket(createPacket(BODY.length, HEADER.length))
+                        .isDirect())
+                .isTrue();
+    }
+
     @Test
     void multicastIsCompressedOnce() {
         assertThat(compression.compressBody(BODY)).isNotNull().isSameAs(compression.compressBody(BODY));

@@ -133,14 +133,16 @@ public final class AutoIncrementSequence {
         if (pendingReservation.isDone()) {
             long requestedChunkSize = chunkSize;
             chunkSize = Math.round(meanValueCount);
-            pendingReservation = source.reserveValues(() -> createRequest(requestedChunkSize, maxValue)).whenComplete((result, _) -> endReservation(result));
+            pendingReservation = source.reserveValues(() -> createRequest(requestedChunkSize, maxValue))
+                    .whenComplete((result, _) -> endReservation(result));
         }
         return pendingReservation;
     }
 
     /** Includes the statements that arrived while the reservation waited for the lock, or they would queue again. */
     private synchronized Reservations.Request createRequest(long requestedChunkSize, long maxValue) {
-        long valueCount = waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
+        long valueCount =
+                waitingClaims.stream().mapToLong(claim -> claim.valueCount).sum();
         return new Reservations.Request(token, minimum, waitingClaims.size(), valueCount, requestedChunkSize, maxValue);
     }
 

@@ -16,7 +16,8 @@ public final class MemoryCounter implements SequenceSource {
 
     @Override
     public CompletableFuture<Reservations> reserveValues(Supplier<Reservations.Request> requestSupplier) {
-        reservations = reservations.reserve(requestSupplier.get(), UnsignedLongs.max(firstValue, reservations.end()), 0, _ -> true);
+        reservations = reservations.reserve(
+                requestSupplier.get(), UnsignedLongs.max(firstValue, reservations.end()), 0, _ -> true);
         return CompletableFuture.completedFuture(reservations);
     }
 
