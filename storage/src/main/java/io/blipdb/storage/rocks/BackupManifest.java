@@ -19,13 +19,14 @@ final class BackupManifest {
 
     private BackupManifest() {}
 
-    /** Reads all of {@code files}. */
+    /** Verifies every block of {@code files}. Both passes over a file are consecutive, so only the first reads the disk. */
     static String computeText(long seqno, List<Path> files) {
         return "blipdb-backup " + FORMAT_VERSION + " seqno " + seqno + "\n"
                 + files.stream().map(BackupManifest::describeFile).collect(Collectors.joining());
     }
 
     private static String describeFile(Path file) {
+        new RocksCheckpointFormat().verifyFile(file);
         return Directories.executeUnchecked(() -> file.getFileName() + " " + Files.size(file) + " "
                 + Integer.toHexString(
                         MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt())

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Turns a checkpoint into a backup, and verifies one. RocksDB takes a short or damaged MANIFEST for an interrupted
@@ -24,7 +25,7 @@ public final class Backups {
     /** Verifies every block of {@code checkpoint} and adds its {@link BackupManifest}. On failure it is deleted. */
     public static void sealBackup(Path checkpoint) {
         try {
-            Checkpoints.Contents contents = Checkpoints.readContents(checkpoint, true);
+            Checkpoints.Contents contents = Checkpoints.readContents(checkpoint, false);
             String text = BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files());
             Directories.executeUnchecked(() -> {
                 DurableFiles.writeFile(checkpoint.resolve(BackupManifest.FILE_NAME), text);
@@ -39,10 +40,11 @@ public final class Backups {
 
     /** Returns the contents of {@code backup}, or throws unless they are complete and undamaged. */
     static Checkpoints.Contents verifyBackup(Path backup) {
-        Checkpoints.Contents contents = readContents(backup, true);
+        Checkpoints.Contents contents = readContents(backup);
+        String actualText = readBackup(() -> BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files()));
         Path manifest = backup.resolve(BackupManifest.FILE_NAME);
         if (Files.exists(manifest)) {
-            compareManifest(manifest, contents);
+            compareManifest(manifest, actualText);
         } else {
             checkAllTableFilesUsed(backup, contents.files());
         }
@@ -56,17 +58,12 @@ public final class Backups {
 
     /** Returns the recovery point of {@code backup}, without verifying its other data. */
     public static RecoveryPoint readRecoveryPoint(Path backup) {
-        return readContents(backup, false).recoveryPoint();
+        return readContents(backup).recoveryPoint();
     }
 
-    private static Checkpoints.Contents readContents(Path backup, boolean verifyAllBlocks) {
+    private static Checkpoints.Contents readContents(Path backup) {
         checkArgument(Files.exists(backup.resolve("CURRENT")), "%s is not a complete backup", backup);
-        Checkpoints.Contents contents;
-        try {
-            contents = Checkpoints.readContents(backup, verifyAllBlocks);
-        } catch (StorageException failure) {
-            throw new IllegalArgumentException("the backup cannot be read. " + failure.getMessage(), failure);
-        }
+        Checkpoints.Contents contents = readBackup(() -> Checkpoints.readContents(backup, false));
         checkArgument(
                 contents.recoveryPoint().seqno() > 0,
                 "%s is not a complete backup: its MANIFEST lists no data",
@@ -74,9 +71,16 @@ public final class Backups {
         return contents;
     }
 
-    private static void compareManifest(Path manifest, Checkpoints.Contents contents) {
+    private static <T> T readBackup(Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (StorageException failure) {
+            throw new IllegalArgumentException("the backup cannot be read. " + failure.getMessage(), failure);
+        }
+    }
+
+    private static void compareManifest(Path manifest, String actual) {
         String expected = Directories.executeUnchecked(() -> Files.readString(manifest, ISO_8859_1));
-        String actual = BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files());
         Set<String> expectedLines = new TreeSet<>(expected.lines().toList());
         Set<String> actualLines = new TreeSet<>(actual.lines().toList());
         checkArgument(
