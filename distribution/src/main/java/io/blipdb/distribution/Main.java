@@ -54,8 +54,8 @@ public final class Main {
     /** Returns the exit status. */
     static int executeCommand(String... arguments) {
         CommandLine rootCommand = new CommandLine(new Main());
-        // The launcher leaves the tools off the class path of these two commands.
-        if (arguments.length == 0 || !Set.of("node", "router").contains(arguments[0])) {
+        // The launcher leaves the tools off the class path of nodes and routers, and loading them would delay a backup.
+        if (arguments.length == 0 || !Set.of("node", "router", "backup").contains(arguments[0])) {
             ToolCommands.addSubcommands(rootCommand);
         }
         return rootCommand

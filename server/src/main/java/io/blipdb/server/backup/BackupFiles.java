@@ -51,21 +51,23 @@ public final class BackupFiles implements Closeable {
         return getChannel(fileName).size();
     }
 
-    byte[] readRange(String fileName, long offset, int sizeBytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+    /** Fills the remainder of {@code buffer}. */
+    void readRange(String fileName, long offset, ByteBuffer buffer) throws IOException {
+        long endOffset = offset + buffer.remaining();
         while (buffer.hasRemaining()) {
-            if (getChannel(fileName).read(buffer, offset + buffer.position()) < 0) {
-                throw new EOFException(fileName + " ends before offset " + (offset + sizeBytes));
+            if (getChannel(fileName).read(buffer, endOffset - buffer.remaining()) < 0) {
+                throw new EOFException(fileName + " ends before offset " + endOffset);
             }
         }
-        return buffer.array();
     }
 
+    /** Syncs {@code content}, so that the disk works during the download and not after it. */
     void writeRange(String fileName, long offset, byte[] content) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(content);
         while (buffer.hasRemaining()) {
             getChannel(fileName).write(buffer, offset + buffer.position());
         }
+        getChannel(fileName).force(false);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.blipdb.server.backup;
 
-import com.google.common.hash.Hashing;
 import io.blipdb.server.backup.BackupCatalog.Completion;
 import io.blipdb.server.backup.Manifest.Chunk;
 import io.blipdb.server.backup.ObjectStore.Metadata;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,16 +24,15 @@ import org.slf4j.LoggerFactory;
 public final class BackupUploader {
     public record Result(String name, long sizeBytes, long uploadedBytes) {}
 
-    private record FileChunk(String fileName, Chunk chunk) {}
+    private record NewChunk(String key, HashedChunk source) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
-    static final int CHUNK_BYTES = 8 << 20;
 
     private final BackupCatalog catalog;
     private final BackupFiles files;
     private final Map<String, String> reusableKeysByDigest = new HashMap<>();
     private final Set<String> parentNames = new HashSet<>();
-    private final List<FileChunk> newChunks = new ArrayList<>();
+    private final List<NewChunk> newChunks = new ArrayList<>();
 
     private BackupUploader(BackupCatalog catalog, BackupFiles files) {
         this.catalog = catalog;
@@ -56,7 +53,7 @@ public final class BackupUploader {
 
     private Result uploadFiles(BackupPosition position, long seqno, Instant startTime, boolean isFull)
             throws IOException {
-        Map<String, List<Chunk>> hashedFiles = hashFiles();
+        Map<String, List<HashedChunk>> hashedFiles = HashedChunk.hashFiles(files);
         NavigableMap<String, Boolean> names = catalog.listNames();
         catalog.checkClusterId(names, position.clusterId());
         String name = BackupCatalog.generateName(names);
@@ -71,27 +68,15 @@ public final class BackupUploader {
                 return uploadBackup(catalog, files, position, seqno, startTime, isFull);
             }
         }
-        ParallelTasks.processAll(newChunks, this::uploadChunk);
+        ParallelTasks.processAll(
+                newChunks,
+                chunk -> catalog.getObjects()
+                        .writeObject(chunk.key(), chunk.source().readContent(files)));
         completeBackup(name, manifest);
-        long uploadedBytes =
-                newChunks.stream().mapToLong(item -> item.chunk().sizeBytes()).sum();
+        long uploadedBytes = newChunks.stream()
+                .mapToLong(chunk -> chunk.source().sizeBytes())
+                .sum();
         return new Result(name, manifest.computeSizeBytes(), uploadedBytes);
-    }
-
-    /** Returns chunks with empty keys. A file's name does not identify its content, since every store numbers its files. */
-    private Map<String, List<Chunk>> hashFiles() throws IOException {
-        Map<String, List<Chunk>> hashedFiles = new ConcurrentHashMap<>();
-        ParallelTasks.processAll(files.getFileNames(), fileName -> {
-            List<Chunk> chunks = new ArrayList<>();
-            long fileBytes = files.getSizeBytes(fileName);
-            for (long offset = 0; offset < fileBytes; offset += CHUNK_BYTES) {
-                int sizeBytes = (int) Math.min(CHUNK_BYTES, fileBytes - offset);
-                chunks.add(
-                        new Chunk("", offset, sizeBytes, computeDigest(files.readRange(fileName, offset, sizeBytes))));
-            }
-            hashedFiles.put(fileName, chunks);
-        });
-        return new TreeMap<>(hashedFiles);
     }
 
     /** Takes the newest complete backup and the incomplete ones after it, so an interrupted upload resumes. */
@@ -127,31 +112,21 @@ public final class BackupUploader {
         }
     }
 
-    private Map<String, List<Chunk>> assignKeys(String name, Map<String, List<Chunk>> hashedFiles) {
+    private Map<String, List<Chunk>> assignKeys(String name, Map<String, List<HashedChunk>> hashedFiles) {
         Map<String, List<Chunk>> keyedFiles = new TreeMap<>();
         hashedFiles.forEach((fileName, hashedChunks) -> {
             List<Chunk> chunks = new ArrayList<>();
-            for (Chunk hashed : hashedChunks) {
+            for (HashedChunk hashed : hashedChunks) {
                 String newKey = BackupCatalog.getChunkPrefix(name) + newChunks.size();
                 String key = reusableKeysByDigest.getOrDefault(hashed.sha256(), newKey);
-                var chunk = new Chunk(key, hashed.offset(), hashed.sizeBytes(), hashed.sha256());
-                chunks.add(chunk);
+                chunks.add(new Chunk(key, hashed.offset(), hashed.sizeBytes(), hashed.sha256()));
                 if (key.equals(newKey)) {
-                    newChunks.add(new FileChunk(fileName, chunk));
+                    newChunks.add(new NewChunk(key, hashed));
                 }
             }
             keyedFiles.put(fileName, chunks);
         });
         return keyedFiles;
-    }
-
-    private void uploadChunk(FileChunk item) throws IOException {
-        Chunk chunk = item.chunk();
-        byte[] content = files.readRange(item.fileName(), chunk.offset(), chunk.sizeBytes());
-        if (!computeDigest(content).equals(chunk.sha256())) {
-            throw new IOException("two reads of %s differ after offset %d".formatted(item.fileName(), chunk.offset()));
-        }
-        catalog.getObjects().writeObject(chunk.key(), content);
     }
 
     private void completeBackup(String name, Manifest manifest) throws IOException {
@@ -165,9 +140,5 @@ public final class BackupUploader {
             throw new IOException("the backup " + name + " was deleted before it was complete");
         }
         catalog.writeCompletion(name, new Completion(entityTags));
-    }
-
-    private static String computeDigest(byte[] content) {
-        return Hashing.sha256().hashBytes(content).toString();
     }
 }

@@ -19,8 +19,11 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.text.Normalizer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.crypto.generators.SCrypt;
@@ -51,12 +54,12 @@ public final class EncryptedObjects {
     private final byte[] header;
     private final Aead cipher;
 
-    private EncryptedObjects(ObjectStore store, byte[] header, String passphrase) throws IOException {
+    private EncryptedObjects(ObjectStore store, byte[] header, Function<String, byte[]> keysBySalt) throws IOException {
         this.store = store;
         this.header = header;
         Matcher matcher = HEADER.matcher(new String(header, ISO_8859_1));
         checkArgument(matcher.matches(), "%s/%s is damaged, or has the format of a later release", store, HEADER_KEY);
-        byte[] secret = deriveKey(passphrase, HexFormat.of().parseHex(matcher.group(1)));
+        byte[] secret = keysBySalt.apply(matcher.group(1));
         checkArgument(
                 computeCheckValue(secret).equals(matcher.group(2)),
                 "the passphrase is wrong for %s, or its object %s was changed",
@@ -71,22 +74,28 @@ public final class EncryptedObjects {
 
     /** Throws unless {@code store} holds backups with this passphrase. */
     public static EncryptedObjects openExisting(ObjectStore store, String passphrase) throws IOException {
+        return openExisting(store, salt -> deriveKey(passphrase, salt));
+    }
+
+    private static EncryptedObjects openExisting(ObjectStore store, Function<String, byte[]> keysBySalt)
+            throws IOException {
         Optional<byte[]> header = store.readObject(HEADER_KEY);
         checkArgument(header.isPresent(), "%s holds no backups, or its object %s is missing", store, HEADER_KEY);
-        return new EncryptedObjects(store, header.get(), passphrase);
+        return new EncryptedObjects(store, header.get(), keysBySalt);
     }
 
     /** Sets the passphrase of {@code store} if it has never held a backup or an archive. */
     public static EncryptedObjects openOrInitialize(ObjectStore store, String passphrase) throws IOException {
+        Map<String, byte[]> keys = new HashMap<>();
+        Function<String, byte[]> keysBySalt = salt -> keys.computeIfAbsent(salt, _ -> deriveKey(passphrase, salt));
         if (store.readObject(HEADER_KEY).isEmpty()
                 && BackupCatalog.listNames(store).isEmpty()
                 && store.listObjects(ARCHIVE_PREFIX).isEmpty()) {
-            byte[] salt = Random.randBytes(SALT_BYTES);
-            String header = "format 1 salt %s check %s\n"
-                    .formatted(HexFormat.of().formatHex(salt), computeCheckValue(deriveKey(passphrase, salt)));
+            String salt = HexFormat.of().formatHex(Random.randBytes(SALT_BYTES));
+            String header = "format 1 salt %s check %s\n".formatted(salt, computeCheckValue(keysBySalt.apply(salt)));
             store.writeObjectIfAbsent(HEADER_KEY, header.getBytes(ISO_8859_1));
         }
-        return openExisting(store, passphrase);
+        return openExisting(store, keysBySalt);
     }
 
     public ObjectStore getStore() {
@@ -123,9 +132,10 @@ public final class EncryptedObjects {
         }
     }
 
-    private static byte[] deriveKey(String passphrase, byte[] salt) {
+    private static byte[] deriveKey(String passphrase, String salt) {
         byte[] encoded = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
-        return SCrypt.generate(encoded, salt, SCRYPT_COST, SCRYPT_BLOCK_SIZE, 1, 2 * KEY_BYTES);
+        return SCrypt.generate(
+                encoded, HexFormat.of().parseHex(salt), SCRYPT_COST, SCRYPT_BLOCK_SIZE, 1, 2 * KEY_BYTES);
     }
 
     /** The first half of {@code secret} encrypts, and the second half tests the passphrase. */

@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 
 /** Runs a bounded number of tasks at a time, which also bounds the chunks in memory. */
 public final class ParallelTasks {
-    private static final int THREAD_COUNT = 4;
+    private static final int THREAD_COUNT = 8;
 
     @FunctionalInterface
     public interface Task<T> {

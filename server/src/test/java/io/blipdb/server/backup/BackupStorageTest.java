@@ -41,7 +41,7 @@ class BackupStorageTest {
 
     @Test
     void laterBackupUploadsOnlyNewContentWhateverItsFileName() throws Exception {
-        String large = "a".repeat(BackupUploader.CHUNK_BYTES) + "tail";
+        String large = "a".repeat(HashedChunk.MAX_BYTES) + "tail";
         assertThat(CLIENT.createBackup(large, "", "first").uploadedBytes()).isEqualTo(large.length() + 5);
         assertThat(CLIENT.createBackup("first", large, "other").uploadedBytes()).isEqualTo(5);
         assertThat(CLIENT.createBackup("first", large, "other").uploadedBytes()).isZero();

@@ -41,7 +41,8 @@ public final class Backups {
     /** Returns the contents of {@code backup}, or throws unless they are complete and undamaged. */
     static Checkpoints.Contents verifyBackup(Path backup) {
         Checkpoints.Contents contents = readContents(backup);
-        String actualText = readBackup(() -> BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files()));
+        String actualText = readBackup(
+                () -> BackupManifest.computeText(contents.recoveryPoint().seqno(), contents.files()));
         Path manifest = backup.resolve(BackupManifest.FILE_NAME);
         if (Files.exists(manifest)) {
             compareManifest(manifest, actualText);

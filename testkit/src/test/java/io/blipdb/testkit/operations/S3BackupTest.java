@@ -209,7 +209,8 @@ class S3BackupTest {
                                 .anyMatch(chunk -> chunk.sizeBytes() > 1 << 20));
                 assertThat(runBackup(1, server.getPort(), "create", formatConfigOption(node), url))
                         .contains("another backup command");
-                String uploaderId = Long.toString(upload.children().findAny().orElseThrow().pid());
+                String uploaderId =
+                        Long.toString(upload.children().findAny().orElseThrow().pid());
                 assertThat(Operator.runProcess(0, new ProcessBuilder("ps", "-o", "nice=,sid=", uploaderId)))
                         .isEqualToIgnoringWhitespace("19 " + uploaderId);
             } finally {
