@@ -7,7 +7,9 @@ import io.blipdb.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RotatingFilesTest {
     @Test
     void rotationKeepsTheNewestLinesWithinTheBudgetAcrossRestarts(@TempDir Path directory) throws IOException {
-        Path otherFile = Files.writeString(directory.resolve("failed-logins-000000001.jsonl"), "other");
+        Path otherFile = Files.writeString(directory.resolve("failed-logins-0000000000000001.jsonl"), "other");
         List<String> lines = new ArrayList<>();
         for (int restart = 0; restart < 3; restart++) {
             try (var files = new RotatingFiles(directory, "logins", 800)) {
@@ -34,5 +36,33 @@ class RotatingFilesTest {
         assertThat(keptLines)
                 .hasSizeBetween(60, 80)
                 .isEqualTo(lines.subList(lines.size() - keptLines.size(), lines.size()));
+    }
+
+    @Test
+    void nameOfAShippedFileIsNotUsedAgainAfterARestart(@TempDir Path directory, @TempDir Path shipped)
+            throws IOException {
+        for (int restart = 0; restart < 2; restart++) {
+            Path file = writeFile(directory);
+            Files.move(file, shipped.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertThat(Directories.listEntries(shipped)).hasSize(2);
+    }
+
+    /** A dangling link acts like a file that is moved right after the listing. */
+    @Test
+    void fileThatVanishesDuringARotationFailsNoWrite(@TempDir Path directory) throws IOException {
+        Path file = writeFile(directory);
+        Files.delete(file);
+        Files.createSymbolicLink(file, directory.resolve("absent"));
+
+        assertThat(writeFile(directory)).hasContent("line");
+    }
+
+    private static Path writeFile(Path directory) throws IOException {
+        try (var files = new RotatingFiles(directory, "logins", 800)) {
+            files.appendLine("line\n".getBytes(US_ASCII));
+        }
+        return Collections.max(Directories.listEntries(directory));
     }
 }
