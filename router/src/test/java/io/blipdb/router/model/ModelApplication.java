@@ -13,11 +13,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.LongConsumer;
 
-/** The on-sale's open loop on one router thread. As most pools do, it takes the most recently used connection. */
+/** The on-sale on one router thread. As most pools do, it takes the most recently used connection. */
 final class ModelApplication {
     static final Duration LOGIN_DURATION = Duration.ofSeconds(5);
 
-    private static final double READS_PER_WRITE = 20.0 / 3;
     private static final long TURNAROUND_NANOS = 200_000;
     private static final List<ModelStatement> READ = List.of(ModelStatement.READ);
     private static final List<ModelStatement> WRITE = List.of(
@@ -31,15 +30,18 @@ final class ModelApplication {
     private record Arrival(long nanos, boolean isWrite) {}
 
     private final VirtualClock clock;
+    private final ModelLoad load;
     private final LongConsumer writeListener;
     private final Deque<PooledConnection> idleConnections = new ArrayDeque<>();
     private final Queue<Arrival> backlog = new ArrayDeque<>();
+    private boolean isClosedLoopRunning;
 
     /** {@code writeListener} gets the arrival time of each write transaction that has finished. */
-    ModelApplication(VirtualClock clock, RouterCore router, int connectionCount, LongConsumer writeListener) {
+    ModelApplication(VirtualClock clock, RouterCore router, ModelLoad load, LongConsumer writeListener) {
         this.clock = clock;
+        this.load = load;
         this.writeListener = writeListener;
-        for (int index = 0; index < connectionCount; index++) {
+        for (int index = 0; index < load.getConnectionsPerThread(); index++) {
             var connection = new PooledConnection();
             clock.scheduleAction(
                     clock.getRandom().nextLong(LOGIN_DURATION.toNanos()),
@@ -47,12 +49,22 @@ final class ModelApplication {
         }
     }
 
-    void startArrivals(double writesPerSecond) {
-        double meanGapNanos = 1e9 / (writesPerSecond * (1 + READS_PER_WRITE));
-        clock.repeatAction(() -> VirtualClock.drawExponentialNanos(clock.getRandom(), meanGapNanos), () -> {
-            backlog.add(new Arrival(clock.read(), clock.getRandom().nextDouble(1 + READS_PER_WRITE) < 1));
-            dispatchArrival();
-        });
+    void startArrivals() {
+        isClosedLoopRunning = load.isClosedLoop();
+        if (isClosedLoopRunning) {
+            while (!idleConnections.isEmpty()) {
+                addArrival();
+            }
+        } else {
+            double meanGapNanos = load.computeMeanArrivalGapNanos();
+            clock.repeatAction(
+                    () -> VirtualClock.drawExponentialNanos(clock.getRandom(), meanGapNanos), this::addArrival);
+        }
+    }
+
+    private void addArrival() {
+        backlog.add(new Arrival(clock.read(), clock.getRandom().nextDouble(1 + load.readsPerWrite()) < 1));
+        dispatchArrival();
     }
 
     private void dispatchArrival() {
@@ -81,7 +93,11 @@ final class ModelApplication {
                 writeListener.accept(arrival.nanos());
             }
             idleConnections.add(this);
-            dispatchArrival();
+            if (isClosedLoopRunning) {
+                addArrival();
+            } else {
+                dispatchArrival();
+            }
         }
 
         @Override

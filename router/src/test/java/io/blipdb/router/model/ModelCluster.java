@@ -11,12 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Five nodes in zones of two, two and one, and routers in all zones, under the on-sale. */
+/** Five members in zones of two, two and one, their replicas, and routers in all zones, under the on-sale. */
 final class ModelCluster {
-    private static final int NODE_COUNT = 5;
+    private static final int MEMBER_COUNT = 5;
     private static final int LOOPS_PER_NODE = 6;
-    private static final int ROUTER_THREAD_COUNT = 24;
-    private static final int CONNECTION_COUNT = 14_400;
 
     /** One node. Its loops take new channels in turn. */
     record Node(ModelHost host, ModelLog.Member member, List<ModelLoop> loops) {}
@@ -24,30 +22,37 @@ final class ModelCluster {
     private record WriteSample(long arrivalNanos, long latencyNanos) {}
 
     private final VirtualClock clock;
+    private final ModelLoad load;
     private final ModelLog log;
     private final List<Node> nodes = new ArrayList<>();
     private final List<RouterCore> routers = new ArrayList<>();
     private final List<WriteSample> samples = new ArrayList<>();
 
     ModelCluster(long seed, int writesPerSecond) {
+        this(seed, 0, ModelLoad.createOnSale(writesPerSecond));
+    }
+
+    /** The replicas are in the default pool, and have the indexes after the members. */
+    ModelCluster(long seed, int replicaCount, ModelLoad load) {
+        this.load = load;
         clock = new VirtualClock(seed);
-        log = new ModelLog(clock);
-        for (int index = 0; index < NODE_COUNT; index++) {
+        log = new ModelLog(clock, load.scale());
+        for (int index = 0; index < MEMBER_COUNT + replicaCount; index++) {
             var host = new ModelHost(clock);
-            ModelLog.Member member = log.new Member(host);
+            ModelLog.Member member = index < MEMBER_COUNT ? log.addMember(host) : log.addReplica(host);
             List<ModelLoop> loops = new ArrayList<>();
-            IntStream.range(0, LOOPS_PER_NODE).forEach(_ -> loops.add(new ModelLoop(host, member)));
+            IntStream.range(0, LOOPS_PER_NODE).forEach(_ -> loops.add(new ModelLoop(host, member, load.scale())));
             nodes.add(new Node(host, member, loops));
         }
-        IntStream.range(0, ROUTER_THREAD_COUNT).forEach(index -> startRouter("zone" + index % 3));
+        IntStream.range(0, load.routerThreadCount()).forEach(index -> startRouter("zone" + index % 3));
         clock.runFor(Duration.ofSeconds(6));
         List<ModelApplication> applications = new ArrayList<>();
         for (RouterCore router : routers) {
             applications.add(
-                    new ModelApplication(clock, router, CONNECTION_COUNT / ROUTER_THREAD_COUNT, this::recordWrite));
+                    new ModelApplication(clock, router, load, this::recordWrite));
         }
         clock.runFor(ModelApplication.LOGIN_DURATION);
-        applications.forEach(application -> application.startArrivals((double) writesPerSecond / ROUTER_THREAD_COUNT));
+        applications.forEach(ModelApplication::startArrivals);
     }
 
     Node getNode(int index) {
@@ -81,6 +86,13 @@ final class ModelCluster {
                         .toArray());
     }
 
+    /** Runs for {@code duration}, and returns the requests a second. */
+    double measureRequestRate(Duration duration) {
+        long requestCount = sumCounter(RouterCounter.REQUESTS);
+        clock.runFor(duration);
+        return (sumCounter(RouterCounter.REQUESTS) - requestCount) * load.scale() * 1e9 / duration.toNanos();
+    }
+
     int countSessions(int nodeIndex) {
         return routers.stream()
                 .flatMap(router -> router.getStatus().channels().stream())
@@ -94,16 +106,22 @@ final class ModelCluster {
     }
 
     private void startRouter(String zone) {
-        List<NodeAddress> addresses = IntStream.range(0, NODE_COUNT)
-                .mapToObj(index -> new NodeAddress("node" + index, "zone" + index / 2, "host", index))
+        List<NodeAddress> addresses = IntStream.range(0, nodes.size())
+                .mapToObj(index -> new NodeAddress("node" + index, "zone" + index % MEMBER_COUNT / 2, "host", index))
                 .toList();
+        var directory = new NodeDirectory(
+                addresses.subList(0, MEMBER_COUNT),
+                addresses.stream()
+                        .skip(MEMBER_COUNT)
+                        .map(address -> new NodeDirectory.PooledNode(address, NodeDirectory.DEFAULT_POOL))
+                        .toList());
         var router = new RouterCore(
-                new RouterCore.Options(zone, addresses, 1, CONNECTION_COUNT, 1L << 30, NodeDirectory.DEFAULT_POOL),
+                new RouterCore.Options(zone, directory.members(), 1, load.connectionCount(), 1L << 30, NodeDirectory.DEFAULT_POOL),
                 (address, listener) -> {
                     List<ModelLoop> loops = nodes.get(address.port()).loops();
                     loops.add(loops.removeFirst());
                     return new ModelLink(
-                            clock, new ModelEndpoint(clock, loops.getLast(), new ModelLink(clock, listener)));
+                            clock, new ModelEndpoint(clock, loops.getLast(), new ModelLink(clock, listener), directory));
                 },
                 clock,
                 clock.getRandom().split());

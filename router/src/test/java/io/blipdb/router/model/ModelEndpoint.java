@@ -6,6 +6,7 @@ import io.blipdb.router.protocol.FrameListener;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Heartbeat;
+import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Resumption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,15 +39,15 @@ final class ModelEndpoint implements FrameListener {
     private long lastBarrierNanos;
     private boolean isBarrierPending;
 
-    ModelEndpoint(VirtualClock clock, ModelLoop loop, FrameSink sink) {
+    ModelEndpoint(VirtualClock clock, ModelLoop loop, FrameSink sink, NodeDirectory directory) {
         this.clock = clock;
         this.loop = loop;
         this.sink = sink;
         long channelId = clock.getRandom().nextLong() | 1;
-        runAfterRound(
-                0,
-                () -> sink.sendFrame(
-                        FrameType.READY, 0, body -> body.writeLong(channelId).writeLong(EVICTION_TIMEOUT_NANOS)));
+        runAfterRound(0, () -> {
+            sink.sendFrame(FrameType.READY, 0, body -> body.writeLong(channelId).writeLong(EVICTION_TIMEOUT_NANOS));
+            sink.sendFrame(FrameType.MEMBERS, 0, directory::writeTo);
+        });
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.blipdb.router.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Orders the requests of all nodes in rounds. Each node applies every commit before it continues a later request. */
 final class ModelLog {
@@ -9,14 +10,41 @@ final class ModelLog {
     private static final long ROUND_TRIP_NANOS = 2_000_000;
     private static final long APPLY_NANOS = 12_000;
 
+    /** A replica's round contains one of its upstream, and two more messages through that member's threads. */
+    private record Replica(Member follower, Member upstream) {
+        private static final int UPSTREAM_WAKE_UP_COUNT = 4;
+
+        long drawDetourNanos() {
+            return ROUND_INTERVAL_NANOS
+                    + ROUND_TRIP_NANOS
+                    + follower.host.drawWakeUpNanos()
+                    + LongStream.generate(upstream.host::drawWakeUpNanos)
+                            .limit(UPSTREAM_WAKE_UP_COUNT)
+                            .sum();
+        }
+    }
+
     private final VirtualClock clock;
     private final List<Member> members = new ArrayList<>();
+    private final List<Replica> replicas = new ArrayList<>();
+    private final int scale;
     private long commitCount;
     private long stallEndNanos;
 
-    ModelLog(VirtualClock clock) {
+    ModelLog(VirtualClock clock, int scale) {
+        this.scale = scale;
         this.clock = clock;
         clock.repeatAction(() -> ROUND_INTERVAL_NANOS, this::startRound);
+    }
+
+    Member addMember(ModelHost host) {
+        members.add(new Member(host));
+        return members.getLast();
+    }
+
+    Member addReplica(ModelHost host) {
+        replicas.add(new Replica(new Member(host), members.get(replicas.size() % members.size())));
+        return replicas.getLast().follower();
     }
 
     /** Stands for the handover after a fault of the sequencer. */
@@ -31,7 +59,11 @@ final class ModelLog {
                     .mapToLong(member -> member.host.drawWakeUpNanos() + member.host.drawWakeUpNanos())
                     .sorted()
                     .toArray();
-            connected.forEach(member -> member.startRound(ROUND_TRIP_NANOS + answerNanos[members.size() / 2]));
+            long quorumNanos = ROUND_TRIP_NANOS + answerNanos[members.size() / 2];
+            connected.forEach(member -> member.startRound(quorumNanos));
+            replicas.stream()
+                    .filter(replica -> replica.follower().isConnected() && connected.contains(replica.upstream()))
+                    .forEach(replica -> replica.follower().startRound(quorumNanos + replica.drawDetourNanos()));
         }
     }
 
@@ -45,10 +77,9 @@ final class ModelLog {
         private long deliveryNanos;
         private long isolationEndNanos;
 
-        Member(ModelHost host) {
+        private Member(ModelHost host) {
             this.host = host;
             applyThread = host.new BatchThread();
-            members.add(this);
         }
 
         void isolateFor(long durationNanos) {
@@ -67,7 +98,7 @@ final class ModelLog {
         private void startRound(long quorumNanos) {
             commitCount += unorderedCommitCount;
             unorderedCommitCount = 0;
-            long workNanos = APPLY_NANOS * (commitCount - receivedCommitCount);
+            long workNanos = scale * APPLY_NANOS * (commitCount - receivedCommitCount);
             receivedCommitCount = commitCount;
             List<Runnable> round = continuations;
             continuations = new ArrayList<>();

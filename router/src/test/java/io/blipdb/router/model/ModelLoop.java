@@ -12,24 +12,26 @@ final class ModelLoop {
     private final ModelHost.BatchThread thread;
     private final ModelLog.Member member;
     private final Queue<Start> waitingStarts = new ArrayDeque<>();
+    private final int scale;
     private int startCount;
 
-    ModelLoop(ModelHost host, ModelLog.Member member) {
+    ModelLoop(ModelHost host, ModelLog.Member member, int scale) {
         thread = host.new BatchThread();
         this.member = member;
+        this.scale = scale;
     }
 
     void addTask(long workNanos, Runnable resultHandler) {
-        thread.addTask(workNanos, resultHandler);
+        thread.addTask(scale * workNanos, resultHandler);
     }
 
     void addStart(long workNanos, Runnable resultHandler) {
-        if (startCount == MAX_STARTS_PER_POLL) {
+        if (startCount == MAX_STARTS_PER_POLL / scale) {
             waitingStarts.add(new Start(workNanos, resultHandler));
             return;
         }
         startCount++;
-        thread.addTask(workNanos, () -> {
+        addTask(workNanos, () -> {
             startCount--;
             Start next = waitingStarts.poll();
             if (next != null) {
