@@ -3,47 +3,50 @@ package io.blipdb.router.core;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the active sessions among the healthy channels by their latency. Every decision is a random draw for one
+ * Shares the active sessions among the healthy channels by their {@link ChannelWeight}. Every decision is a random draw for one
  * session, so routers that see the same latencies shift their load gradually instead of all at once.
  */
 final class Balancer {
-    /** Differences well below this are noise, and should not move load. */
-    private static final double LATENCY_OFFSET_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-    /** A channel with twice the latency gets a sixteenth of the load, so a slow node hardly shows in the p99. */
-    private static final int LATENCY_EXPONENT = 4;
-
-    private static final double OWN_ZONE_FACTOR = 2;
-
-    /** A channel reaches its full weight this long after a failure, since its node may have a backlog. */
-    private static final double RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    /** A failure of this length takes all of the weight, and a short hesitation takes little. */
-    private static final double FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** The recovery time of a new process, which runs interpreted code on cold caches. */
-    private static final double WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-    private static final double MIN_RAMP_FACTOR = 0.001;
-
     /** A channel sheds sessions only above this multiple of its share. */
     private static final double TOLERANCE_FACTOR = 1.15;
 
+    /**
+     * The part of the way to its share that a channel goes in one interval, on a logarithmic scale. The weight falls with
+     * the fourth power of the latency, which follows the load. A larger step would overload a slow node that is idle.
+     */
+    private static final double STEP_EXPONENT = 0.25;
+
+    /** A channel without sessions grows from this fraction of the mean count. */
+    private static final double INITIAL_FRACTION = 0.25;
+
+    /** As many sessions are assumed to be shared by weight already, so that a few active ones attract no others. */
+    private static final int PRIOR_SESSION_COUNT = 10;
+
     private static final class Share {
-        private double recoveryFactor;
+        private final ChannelWeight rating;
+
+        /** In proportion to the sessions that the channel should have in the long run. */
         private double weight;
+
+        /** In proportion to those that it should have after the next interval. */
+        private double dampedWeight;
+
         private int activeCount;
+        private int previousActiveCount;
         private double shedProbability;
 
         /** How many active sessions the channel lacked to its share in the latest interval. */
         private double missingCount;
+
+        Share(ChannelWeight rating) {
+            this.rating = rating;
+        }
     }
 
     private final String zone;
@@ -61,16 +64,23 @@ final class Balancer {
         long elapsedNanos = nowNanos - lastUpdateNanos;
         lastUpdateNanos = nowNanos;
         shareByChannel.keySet().removeIf(channel -> !channel.isOpen());
+        double memberFactor = ChannelWeight.computeMemberFactor(channels);
         for (NodeChannel channel : channels) {
             if (channel.isOpen()) {
-                Share share = shareByChannel.computeIfAbsent(channel, _ -> new Share());
-                double change = channel.isHealthy() ? elapsedNanos / RECOVERY_NANOS : -elapsedNanos / FAILURE_NANOS;
-                share.recoveryFactor = Math.clamp(share.recoveryFactor + change, 0, 1);
-                share.weight = channel.isHealthy() ? computeWeight(channel, share.recoveryFactor) : 0;
+                Share share = shareByChannel.computeIfAbsent(channel, _ -> new Share(new ChannelWeight(channel, zone)));
+                share.weight = share.rating.updateWeight(elapsedNanos, memberFactor);
             }
         }
-        if (nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS) {
+        boolean hasIntervalEnded = nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS;
+        if (hasIntervalEnded) {
             intervalStartNanos = nowNanos;
+            for (Share share : shareByChannel.values()) {
+                share.previousActiveCount = share.activeCount;
+                share.activeCount = 0;
+            }
+        }
+        updateDampedWeights();
+        if (hasIntervalEnded) {
             updateShedProbabilities();
         }
     }
@@ -84,7 +94,7 @@ final class Balancer {
     /** Draws among the healthy channels that match {@code filter}. */
     @Nullable
     NodeChannel chooseChannel(Predicate<NodeChannel> filter) {
-        return drawChannel(filter, share -> share.weight);
+        return drawChannel(filter, share -> share.dampedWeight);
     }
 
     /** Counts one active session of {@code channel}, once an interval. Returns the channel to which it should move, or null. */
@@ -115,31 +125,34 @@ final class Balancer {
         return chosen;
     }
 
-    private double computeWeight(NodeChannel channel, double recoveryFactor) {
-        ChannelHealth health = channel.getHealth();
-        double rampFactor =
-                Math.clamp(Math.min(recoveryFactor, health.getUptimeNanos() / WARM_UP_NANOS), MIN_RAMP_FACTOR, 1);
-        double speed = LATENCY_OFFSET_NANOS / (LATENCY_OFFSET_NANOS + health.getLatencyNanos());
-        return rampFactor
-                * Math.pow(speed, LATENCY_EXPONENT)
-                * (channel.getNode().zone().equals(zone) ? OWN_ZONE_FACTOR : 1);
+    private void updateDampedWeights() {
+        double totalWeight = sumShares(share -> share.weight);
+        double totalCount = sumShares(share -> share.previousActiveCount);
+        for (Share share : shareByChannel.values()) {
+            double fraction = share.weight == 0 ? 0 : share.weight / totalWeight;
+            double initialCount = totalCount * Math.min(fraction, INITIAL_FRACTION / shareByChannel.size());
+            double count = Math.max(share.previousActiveCount, initialCount) + PRIOR_SESSION_COUNT * fraction;
+            share.dampedWeight = Math.pow(count, 1 - STEP_EXPONENT) * Math.pow(fraction, STEP_EXPONENT);
+        }
     }
 
     private void updateShedProbabilities() {
-        double totalWeight = 0;
-        int totalCount = 0;
+        double totalWeight = sumShares(share -> share.weight);
+        double totalDampedWeight = sumShares(share -> share.dampedWeight);
+        double totalCount = sumShares(share -> share.previousActiveCount);
         for (Share share : shareByChannel.values()) {
-            totalWeight += share.weight;
-            totalCount += share.activeCount;
-        }
-        for (Share share : shareByChannel.values()) {
-            double expectedCount = totalCount * (totalWeight == 0 ? 1 : share.weight / totalWeight);
-            share.missingCount = Math.max(0, expectedCount - share.activeCount);
+            // An unhealthy channel loses its sessions anyway, and sheds none by this rule once it has recovered.
+            double expectedCount = share.weight == 0 ? totalCount : totalCount * share.weight / totalWeight;
+            double nextCount = share.weight == 0 ? 0 : totalCount * share.dampedWeight / totalDampedWeight;
+            share.missingCount = Math.max(0, nextCount - share.previousActiveCount);
             // One session more than the share is no imbalance, so a single client stays where it is.
-            double allowedCount = TOLERANCE_FACTOR * expectedCount + 1;
-            // Half of the excess, because the latency follows the load with a delay.
-            share.shedProbability = Math.max(0, 1 - allowedCount / Math.max(1, share.activeCount)) / 2;
-            share.activeCount = 0;
+            share.shedProbability = share.previousActiveCount > TOLERANCE_FACTOR * expectedCount + 1
+                    ? Math.max(0, 1 - nextCount / share.previousActiveCount)
+                    : 0;
         }
+    }
+
+    private double sumShares(ToDoubleFunction<Share> valueFunction) {
+        return shareByChannel.values().stream().mapToDouble(valueFunction).sum();
     }
 }

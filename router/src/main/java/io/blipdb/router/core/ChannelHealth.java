@@ -11,17 +11,29 @@ final class ChannelHealth {
     /** The weight of each new sample in the latency, which therefore follows the last half second or so. */
     private static final double SMOOTHING_FACTOR = 1.0 / 32;
 
+    /** The balancer acts once a second, and would move sessions for the noise of a shorter mean. */
+    private static final double BALANCING_SMOOTHING_FACTOR = 1.0 / 100;
+
     /** One long stall must not outweigh many good samples. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Bounds what an outage of all channels adds to the timeout of one that stays silent. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /**
+     * Half of a replica's barrier counts for balancing. The rest is the way to its upstream member and back. Less load on the replica would not
+     * shorten that, and more load on the members lengthens it.
+     */
+    private static final int REPLICA_BARRIER_DIVISOR = 2;
+
+    private final boolean isReplica;
     private final Queue<Long> pendingPingNanos = new ArrayDeque<>();
     private Heartbeat heartbeat = new Heartbeat(true, false, 0, 0, 0);
     private long heartbeatCount;
     private long barrierWaitNanos;
     private double latencyNanos;
+    private double usualLatencyNanos;
+    private double balancingLatencyNanos;
     private double roundTripNanos;
     private long burstNanos;
     private boolean isPrimary;
@@ -29,6 +41,14 @@ final class ChannelHealth {
 
     /** How many of the pending pings precede the node's latest accepted connection. */
     private int pingCountBeforeReconnection;
+
+    ChannelHealth(boolean isReplica) {
+        this.isReplica = isReplica;
+    }
+
+    boolean isReplica() {
+        return isReplica;
+    }
 
     /** Returns whether a ping should be sent, and records it if so. */
     boolean tryStartPing(long nowNanos) {
@@ -56,13 +76,20 @@ final class ChannelHealth {
         pingCountBeforeReconnection = Math.max(0, pingCountBeforeReconnection - 1);
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
-        long sampleNanos = Math.min(nowNanos - pingNanos + barrierNanos, MAX_SAMPLE_NANOS);
-        latencyNanos = addSample(latencyNanos, sampleNanos);
-        roundTripNanos = addSample(roundTripNanos, Math.min(nowNanos - pingNanos, MAX_SAMPLE_NANOS));
+        long pingWaitNanos = nowNanos - pingNanos;
+        latencyNanos = addSample(latencyNanos, pingWaitNanos + barrierNanos, SMOOTHING_FACTOR);
+        roundTripNanos = addSample(roundTripNanos, pingWaitNanos, SMOOTHING_FACTOR);
+        long ownBarrierNanos = isReplica ? barrierNanos / REPLICA_BARRIER_DIVISOR : barrierNanos;
+        balancingLatencyNanos =
+                addSample(balancingLatencyNanos, pingWaitNanos + ownBarrierNanos, BALANCING_SMOOTHING_FACTOR);
+        if (heartbeat.pendingBarrierNanos() == 0) {
+            usualLatencyNanos = latencyNanos;
+        }
     }
 
-    private static double addSample(double meanNanos, long sampleNanos) {
-        return meanNanos + (sampleNanos - meanNanos) * (meanNanos == 0 ? 1 : SMOOTHING_FACTOR);
+    private static double addSample(double meanNanos, long sampleNanos, double smoothingFactor) {
+        return meanNanos
+                + (Math.min(sampleNanos, MAX_SAMPLE_NANOS) - meanNanos) * (meanNanos == 0 ? 1 : smoothingFactor);
     }
 
     /** A response has shown that the node is outside the primary component, before its next heartbeat does. */
@@ -112,6 +139,16 @@ final class ChannelHealth {
     /** Returns the recent mean time of a round trip and a barrier. */
     long getLatencyNanos() {
         return (long) latencyNanos;
+    }
+
+    /** Returns the part of the latency that the load of the node can change. */
+    long getBalancingLatencyNanos() {
+        return (long) balancingLatencyNanos;
+    }
+
+    /** Returns the latency at the start of the pending barrier, which a fault since then has not raised. */
+    long getUsualLatencyNanos() {
+        return (long) usualLatencyNanos;
     }
 
     /** Returns the part of the latency that each statement pays: the network, and the wait for both event loops. */

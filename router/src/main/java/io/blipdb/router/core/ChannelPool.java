@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Keeps a fixed number of channels to each member and to each replica of one pool, and follows changes of them. In any pool but
  * the default one, the members get no sessions: they only report those changes and order fences. */
@@ -27,7 +27,10 @@ final class ChannelPool {
 
     private final Map<String, NodeAddress> configuredByName = new LinkedHashMap<>();
     private final int channelsPerNode;
-    private final Function<NodeAddress, NodeChannel> channelFactory;
+
+    /** Takes a node, and whether it is a replica. */
+    private final BiFunction<NodeAddress, Boolean, NodeChannel> channelFactory;
+
     private final Map<Slot, NodeChannel> channelBySlot = new LinkedHashMap<>();
     private final List<NodeChannel> channels = new ArrayList<>();
     private final String poolName;
@@ -39,7 +42,7 @@ final class ChannelPool {
             String poolName,
             List<NodeAddress> configuredNodes,
             int channelsPerNode,
-            Function<NodeAddress, NodeChannel> channelFactory) {
+            BiFunction<NodeAddress, Boolean, NodeChannel> channelFactory) {
         configuredNodes.forEach(node -> configuredByName.put(node.name(), node));
         members = configuredNodes;
         this.poolName = poolName;
@@ -113,7 +116,7 @@ final class ChannelPool {
                 ? REDIAL_DELAY_NANOS
                 : DIAL_TIMEOUT_NANOS;
         if (current == null || (current.isRetired() && nowNanos - current.getDialNanos() >= delayNanos)) {
-            NodeChannel dialed = channelFactory.apply(slot.node());
+            NodeChannel dialed = channelFactory.apply(slot.node(), replicas.contains(slot.node()));
             channelBySlot.put(slot, dialed);
             channels.add(dialed);
         }

@@ -14,6 +14,12 @@ final class FailureDetector {
     /** The timeout grows by this multiple of the usual latency, which varies more under load. */
     private static final int LATENCY_MULTIPLE = 2;
 
+    /**
+     * A channel may also lag by this multiple of its own latency, so a node that is merely slow is left to the balancer.
+     * That delays no failover of a node at the median, as long as the median is below the base timeout.
+     */
+    private static final int OWN_LATENCY_MULTIPLE = 3;
+
     private FailureDetector() {}
 
     /** Called at each tick. */
@@ -36,15 +42,17 @@ final class FailureDetector {
         long medianLatencyNanos = latencies[(latencies.length - 1) / 2];
         long timeoutNanos = computeTimeoutNanos(medianLatencyNanos);
         // A silent node's last report says nothing about its barrier now.
-        long barrierLimitNanos = timeoutNanos
-                + candidates.stream()
-                        .filter(health -> health.getPingWaitNanos(nowNanos) <= timeoutNanos + minPingWaitNanos)
-                        .mapToLong(health -> health.getBarrierWaitNanos() + health.getPingWaitNanos(nowNanos))
-                        .min()
-                        .orElseThrow();
-        Predicate<ChannelHealth> exceedsLimit = health -> health.getBarrierWaitNanos() > barrierLimitNanos
-                || health.getPingWaitNanos(nowNanos)
-                        > minPingWaitNanos + computeTimeoutNanos(Math.max(medianLatencyNanos, health.getBurstNanos()));
+        long minBarrierWaitNanos = candidates.stream()
+                .filter(health -> health.getPingWaitNanos(nowNanos) <= timeoutNanos + minPingWaitNanos)
+                .mapToLong(health -> health.getBarrierWaitNanos() + health.getPingWaitNanos(nowNanos))
+                .min()
+                .orElseThrow();
+        Predicate<ChannelHealth> exceedsLimit = health -> {
+            long ownTimeoutNanos = Math.max(timeoutNanos, OWN_LATENCY_MULTIPLE * health.getUsualLatencyNanos());
+            return health.getBarrierWaitNanos() > minBarrierWaitNanos + ownTimeoutNanos
+                    || health.getPingWaitNanos(nowNanos)
+                            > minPingWaitNanos + Math.max(ownTimeoutNanos, computeTimeoutNanos(health.getBurstNanos()));
+        };
         channels.forEach(channel -> channel.getHealth().recordCommonWait(minPingWaitNanos, nowNanos));
         boolean hasAlternative = channels.stream()
                 .anyMatch(

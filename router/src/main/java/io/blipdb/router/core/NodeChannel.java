@@ -35,7 +35,7 @@ final class NodeChannel implements FrameListener {
     private final RouterCore router;
     private final NodeAddress node;
     private final long dialNanos;
-    private final ChannelHealth health = new ChannelHealth();
+    private final ChannelHealth health;
     private final ChannelFence fence;
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
     private final Queue<PendingClose> pendingCloses = new ArrayDeque<>();
@@ -54,9 +54,10 @@ final class NodeChannel implements FrameListener {
     private boolean wasFailing;
     private long lagStartNanos;
 
-    NodeChannel(RouterCore router, NodeAddress node, Dialer dialer) {
+    NodeChannel(RouterCore router, NodeAddress node, boolean isReplica, Dialer dialer) {
         this.router = router;
         this.node = node;
+        health = new ChannelHealth(isReplica);
         dialNanos = router.getNowNanos();
         fence = new ChannelFence(dialNanos);
         sink = dialer.dialNode(node, this);

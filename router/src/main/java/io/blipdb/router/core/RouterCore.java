@@ -66,7 +66,10 @@ public final class RouterCore {
         this.ticker = ticker;
         lastReadingNanos = ticker.read();
         pool = new ChannelPool(
-                poolName, options.nodes(), options.channelsPerNode(), node -> new NodeChannel(this, node, dialer));
+                poolName,
+                options.nodes(),
+                options.channelsPerNode(),
+                (node, isReplica) -> new NodeChannel(this, node, isReplica, dialer));
         balancer = new Balancer(options.zone(), random);
         controlBalancer = new Balancer(options.zone(), random);
         memory = new SessionMemory(options.memoryLimitBytes());

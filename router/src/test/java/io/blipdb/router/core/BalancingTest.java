@@ -40,6 +40,23 @@ class BalancingTest extends FakeNodeFixture {
         assertThat(nodes.get(0).resumptionCount).isZero();
     }
 
+    /** Its latency without load says nothing about the load that it can take. */
+    @Test
+    void nodeThatIsFastWithoutSessionsGainsThemInSteps() {
+        nodes.forEach(node -> node.barrierNanos = Duration.ofMillis(20).toNanos());
+        nodes.get(1).barrierNanos = Duration.ofMillis(90).toNanos();
+        runFor(Duration.ofSeconds(15));
+        assertThat(countSessions(1)).isLessThan(SESSION_COUNT / 100);
+
+        nodes.get(1).barrierNanos = Duration.ofMillis(2).toNanos();
+        for (int second = 0; second < 15; second++) {
+            int previousCount = countSessions(1);
+            runFor(Duration.ofSeconds(1));
+            assertThat(countSessions(1) - previousCount).isLessThan(SESSION_COUNT / 4);
+        }
+        assertThat(countSessions(1)).isGreaterThan(SESSION_COUNT * 3 / 4);
+    }
+
     @Test
     void silentNodeLosesItsSessionsAtOnceAndRegainsThemGradually() {
         nodes.get(1).isPaused = true;

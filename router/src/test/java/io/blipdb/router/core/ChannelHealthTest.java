@@ -12,7 +12,7 @@ class ChannelHealthTest {
 
     @Test
     void reconnectionExtendsTheTimeoutOfEveryEarlierPingAndOfNoLaterOne() {
-        var health = new ChannelHealth();
+        var health = new ChannelHealth(false);
         assertThat(health.tryStartPing(0)).isTrue();
         assertThat(health.tryStartPing(1)).isTrue();
         health.recordReconnection();

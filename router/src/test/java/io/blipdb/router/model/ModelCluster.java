@@ -48,8 +48,7 @@ final class ModelCluster {
         clock.runFor(Duration.ofSeconds(6));
         List<ModelApplication> applications = new ArrayList<>();
         for (RouterCore router : routers) {
-            applications.add(
-                    new ModelApplication(clock, router, load, this::recordWrite));
+            applications.add(new ModelApplication(clock, router, load, this::recordWrite));
         }
         clock.runFor(ModelApplication.LOGIN_DURATION);
         applications.forEach(ModelApplication::startArrivals);
@@ -116,12 +115,14 @@ final class ModelCluster {
                         .map(address -> new NodeDirectory.PooledNode(address, NodeDirectory.DEFAULT_POOL))
                         .toList());
         var router = new RouterCore(
-                new RouterCore.Options(zone, directory.members(), 1, load.connectionCount(), 1L << 30, NodeDirectory.DEFAULT_POOL),
+                new RouterCore.Options(
+                        zone, directory.members(), 1, load.connectionCount(), 1L << 30, NodeDirectory.DEFAULT_POOL),
                 (address, listener) -> {
                     List<ModelLoop> loops = nodes.get(address.port()).loops();
                     loops.add(loops.removeFirst());
                     return new ModelLink(
-                            clock, new ModelEndpoint(clock, loops.getLast(), new ModelLink(clock, listener), directory));
+                            clock,
+                            new ModelEndpoint(clock, loops.getLast(), new ModelLink(clock, listener), directory));
                 },
                 clock,
                 clock.getRandom().split());
