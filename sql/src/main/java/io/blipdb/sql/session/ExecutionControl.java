@@ -101,12 +101,23 @@ final class ExecutionControl {
     void admitExecution(WorkHistory history, boolean usesTransaction) {
         workHistory = history;
         executionStartNanos = workers.readNanos();
-        if (!usesTransaction || (history.predictsShortExecution() && !hasExceededEventLoopBudget)) {
+        if (!usesTransaction || isKnownToBeShort(history)) {
             return;
         }
         if (canBlock || history.predictsLongExecution() || workers.isSaturated()) {
-            takeSlot();
+            awaitGrant(getLongTask());
+            // On a cold node, hundreds wait behind the first execution of each plan. A turn for each would take
+            // seconds.
+            if (isKnownToBeShort(history)) {
+                endLongTask();
+            } else {
+                workers.yieldCoreIfDue();
+            }
         }
+    }
+
+    private boolean isKnownToBeShort(WorkHistory history) {
+        return history.predictsShortExecution() && !hasExceededEventLoopBudget;
     }
 
     /** Records the cost of the admitted execution, which has succeeded. */
@@ -124,6 +135,10 @@ final class ExecutionControl {
             threadMemory.reset();
             threadMemory = null;
         }
+        endLongTask();
+    }
+
+    private void endLongTask() {
         if (longTask != null) {
             longTask.releaseSlot();
             longTask = null;
@@ -238,11 +253,16 @@ final class ExecutionControl {
 
     /** An interruption ends the wait, and is left to the caller. */
     void takeSlot() {
+        awaitGrant(getLongTask());
+        workers.yieldCoreIfDue();
+    }
+
+    private LongTaskScheduler.Task getLongTask() {
         requireWorkerThread();
         if (longTask == null) {
             longTask = workers.createLongTask();
         }
-        awaitSlot();
+        return longTask;
     }
 
     void interrupt(ErrorCode reason) {
@@ -284,19 +304,17 @@ final class ExecutionControl {
         prepareToBlock();
         awaitUntilInterrupted(future);
         // A result is flushed more often than the budget ends, so a thousand of them would otherwise compute at once.
-        awaitSlot();
+        if (longTask != null) {
+            takeSlot();
+        }
         checkInterruption();
     }
 
-    private void awaitSlot() {
-        if (longTask == null) {
-            return;
-        }
-        CompletableFuture<?> slot = longTask.acquireSlot(isExpectedToBeShort());
+    private void awaitGrant(LongTaskScheduler.Task task) {
+        CompletableFuture<?> slot = task.acquireSlot(isExpectedToBeShort());
         if (!slot.isDone()) {
             awaitUntilInterrupted(slot);
         }
-        workers.yieldCoreIfDue();
     }
 
     private void awaitUntilInterrupted(CompletableFuture<?> future) {

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExecutionControlTest {
     private static final int LONG_ROW_COUNT = 5000;
@@ -155,6 +157,26 @@ class ExecutionControlTest {
 
         assertThat(execution).succeedsWithin(Duration.ofMinutes(1));
         assertThat(rowCount).hasValue(LONG_ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void queuedExecutionPassesItsSlotOnIfItsPlanHasProvedShort(boolean hasProvedShort) {
+        var control = new ExecutionControl(workers);
+        control.startPhase(true);
+        assertThat(slotHolder.acquireSlot(false)).isDone();
+        CompletableFuture<Boolean> isSlotFree = CompletableFuture.supplyAsync(
+                () -> {
+                    control.admitExecution(history, true);
+                    return slotWaiter.acquireSlot(false).isDone();
+                },
+                workers::execute);
+        waitUntilQueuedOrDone(isSlotFree);
+
+        history.recordCompletion(!hasProvedShort, true);
+        slotHolder.releaseSlot();
+
+        assertThat(isSlotFree).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(hasProvedShort);
     }
 
     @Test

@@ -41,6 +41,20 @@ class SlowExecutionQueueTest {
     }
 
     @Test
+    void overloadedLoopGivesThemHalfOfItsTime() {
+        for (int index = 0; index < 100; index++) {
+            addHalfTurn(firstPlan, "a" + index);
+        }
+
+        nowNanos += 20 * SlowExecutionQueue.TURN_NANOS;
+        turns.remove().run();
+        assertThat(executedNames).hasSize(40);
+
+        turns.remove().run();
+        assertThat(executedNames).hasSize(42);
+    }
+
+    @Test
     void executionMayAddItsSuccessor() {
         queue.addExecution(firstPlan, () -> addHalfTurn(firstPlan, "successor"));
 
