@@ -123,3 +123,8 @@ Until then, a pool of replicas with its own port takes reads off the members by 
 - A learner has no reports from other learners, and took them for replicas at seqno 0, so it kept its whole log. The test of a full copy noticed, because the joiner needed none.
 - A replica that returned from a long outage asked for the view before it had measured its lag, and blocked account statements while it caught up.
 - Seeds 1,000,000,000 to 1,000,000,599 passed at their first run, after three arrays of 64 in the simulator were enlarged.
+
+## Question for a second run on 25 machines
+
+The reservations' queue, the replicas' barrier rounds and the routers' balancing have changed since twenty replicas lowered the capacity, and only a model says that they now raise it. Do they, on 8 cores each, and does the cluster reach a million reads a second?
+Twenty-five such nodes do not fit one machine, and their 40,000 connections need twenty more for routers and clients.
