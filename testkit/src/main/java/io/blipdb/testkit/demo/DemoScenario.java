@@ -33,6 +33,7 @@ import java.util.concurrent.Executors;
 
 /** An on-sale through a pause of the sequencer and a long pause of another member, with live latency. */
 final class DemoScenario {
+    private static final int SETTLING_SECONDS = 3;
     private static final int BASELINE_SECONDS = 5;
     private static final Duration MAXIMUM_DURATION =
             RateSearch.TIMEOUT.multipliedBy(2).plusMinutes(1);
@@ -60,18 +61,18 @@ final class DemoScenario {
                     endpoints.isRouted()
                             ? "On sale. All clients connect to a router, which moves their sessions off a paused node."
                             : "On sale. Each line covers the clients of all nodes; those of a paused node wait for it.");
-            LatencySummary baseline = LatencySummary.of(
-                    LiveReporter.reportSeconds(generator, BASELINE_SECONDS, "", output)
-                            .writes(),
-                    BASELINE_SECONDS);
+            LiveReporter.reportSeconds(generator, SETTLING_SECONDS, "", output);
             List<InjectedBlip> injected = new ArrayList<>();
             for (Blip blip : BLIPS) {
                 injected.add(pauseNode(generator, blip));
             }
+            // Measured last, because the compilers' remaining work would flatter the blips.
+            LatencySummary baseline = LatencySummary.of(LiveReporter.reportSeconds(generator, BASELINE_SECONDS, "", output).writes(), BASELINE_SECONDS);
             OnSaleResult result = onSale.verifyNodes(generator.stop(), endpoints.target());
             output.printf(
                     Locale.ROOT,
-                    "%nWithout a blip: write p50 %.0f ms, p99 %.0f ms.%n",
+                    "%nWithout a blip (the last %d s): write p50 %.0f ms, p99 %.0f ms.%n",
+                    BASELINE_SECONDS,
                     baseline.p50Millis(),
                     baseline.p99Millis());
             for (InjectedBlip blip : injected) {
