@@ -31,3 +31,10 @@ The real releases 0.1.0, 0.2.0 and 0.3.0 were upgraded as the manual says, on th
 
 The new assertions of `ReleasedDataTest`, `MembershipPlannerTest` and `UpgradeLoad` follow the new contract, and the last is stricter. Of the deleted `CollationMigrationTest`, two cases that still apply had no successor:
 the widened column of an unmigrated table, and writes between the batches of a copy. Both are restored, and pass. The other deletions were judged by their stated reasons only.
+
+## Repeated before the release
+
+Five nodes of each earlier release were upgraded by the manual's steps under 30 clients whose requests and responses were recorded and checked: 0.3.0 member by member, with one kill and one step back, and the others by a full stop in which two nodes were killed.
+Each cluster then had a pause, a kill and a kill of all. The old backup, that backup with the archive of both releases (not for 0.1.0), and a new backup were restored into three nodes. No commit was lost, and no answer was wrong.
+
+The first runs failed the check that a majority keeps committing, both by a fault of the script. It expected direct commits on upgraded members before version 5, and commits through a router that it had stopped.

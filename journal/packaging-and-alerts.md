@@ -17,6 +17,9 @@ debhelper was not tried: its default scripts start and restart services, and the
 The router's directory is left to its unit, because `scp -r` into an existing directory would nest the files.
 The scripts honour `DPKG_ROOT`, so the test installs into a temporary directory. It has no running systemd: it checks the units with `systemd-analyze verify`, and starts the node with `setpriv`.
 
+The manual's steps were also run in a chroot on an overlay of a Debian 12 system: `apt-get install`, a node and a router as the user `blipdb`, a refused and a permitted upgrade, a purge, and then the archive's steps.
+They worked as written, apart from `systemctl start`, which needs a running systemd. The units' sandboxing therefore remains untested.
+
 ## The rules
 
 Turning the prose into expressions showed three defects in it.

@@ -67,7 +67,10 @@ final class DemoScenario {
                 injected.add(pauseNode(generator, blip));
             }
             // Measured last, because the compilers' remaining work would flatter the blips.
-            LatencySummary baseline = LatencySummary.of(LiveReporter.reportSeconds(generator, BASELINE_SECONDS, "", output).writes(), BASELINE_SECONDS);
+            LatencySummary baseline = LatencySummary.of(
+                    LiveReporter.reportSeconds(generator, BASELINE_SECONDS, "", output)
+                            .writes(),
+                    BASELINE_SECONDS);
             OnSaleResult result = onSale.verifyNodes(generator.stop(), endpoints.target());
             output.printf(
                     Locale.ROOT,
