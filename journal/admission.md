@@ -129,10 +129,10 @@ connections: a loop closes all ready sockets before its next poll.
 ## What remains
 
 A cold one-core node that got 4,500 transactions a second at once, on 3,000 connections, committed none for 13 s in one run, while it answered reads. In a second run it committed 26 to 42 a second in the first five,
-against 130 to 238 before these changes, and as many over 24 s. The guess is that the sessions that missed one plan each waited for a slot. They no longer do once its planning has begun. One more run, on an overloaded machine, had 748 commits in the first 13 s against 1,217, so this may still be slower.
+against 130 to 238 before these changes, and as many over 24 s. The guess is that the sessions that missed one plan each waited for a slot. They no longer do once its planning has begun. One more run, on an overloaded machine, had 748 commits in the first 13 s against 1,217, and it [was slower](cold-nodes.md#overload).
 
 Saturated nodes still cause failovers, which cost a replay each: about 1,600 in 110 s among 4,500 connections on five two-core nodes, and 8,500 on three cold one-core nodes. An event loop
 answers a ping only between two batches, so the router cannot tell a long batch from a pause. A sign of life from within the batch would allow a longer timeout for a node that is only busy.
 
 A bulk load of 250 MB on cold one-core nodes caused one election in five runs with the yield, and none in three without it. Earlier runs on two or four cores had none. About six threads are then runnable, the compiler with the
-largest share, and a safepoint takes up to 120 ms because each running thread must get the core first. A low priority for the compiler was not adopted, since a saturated node would then never become fast.
+largest share, and a safepoint takes up to 120 ms because each running thread must get the core first. A low priority for the compiler was not adopted, since a saturated node would then never become fast. [Cold nodes](cold-nodes.md) has the causes.

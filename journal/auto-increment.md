@@ -78,7 +78,8 @@ Inserts that waited in the second half of 40 s at 14,000/s, in three seeds. The 
 Both also take the ids for a row from 11 to 28 down to 7 to 10, with 25 nodes. At first a request counted as served if one value was left. With a `SMALLINT`, one node then always came too late, and a statement waited 29 s instead of 0.1.
 It now needs a margin that grows with its waiting statements. One case got worse: a `MEDIUMINT` on 25 nodes at 10,000/s and 10 ms commits has 71% waiting instead of 46%, with half the ids for a row.
 
-The queue itself remains. When all nodes first insert at once, the slowest statement waits two commits for each node: 5 s with 25 and 14 s with 69, at 100 ms.
+When all nodes first inserted at once, the slowest statement waited 5.0 s with 25 nodes and 13.7 s with 69, at 100 ms for each reservation. A request was built when it joined the queue, so it described one statement, and the later ones
+passed through the queue again. It is now built when the lock is granted, which gives 2.6 and 7.0 s in the same simulation. One pass remains, which at an ordinary 10 ms takes 0.26 s with 25 nodes.
 A reservation that every node computes when it applies the request would need no lock. It changes the log's format, and was not built.
 
 ## Release 0.1.0: a block for each node

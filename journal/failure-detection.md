@@ -111,6 +111,6 @@ And a sequencer on such a host stayed, since only pauses above 40 ms counted aga
 
 With thresholds of 30% for resigning and 10% for a successor, a real sequencer whose host withheld 2 to 4 cores stayed for 18 s, with orders of 9 to 23 ms instead of 8, and then chose a host that withheld one.
 They are now 20% and 5%. A first sequencer also resigned 2 s after the founding, so a process does not in its first 15 s. Neither correction has run on separate machines.
-Two of three other starts had an election within 2 s of the founding, one of them after a stall of 0.2 s whose cause was not found.
+Two of three other starts had an election within 2 s of the founding, one of them after a stall of 0.2 s whose [causes were found later](cold-nodes.md).
 
 What remains of a gap on steady hosts is 35 ms of detection and 18 of election, in six one-way delays. With slow hosts it is the wait for the slowest member's link report, which a route through that member needs.
