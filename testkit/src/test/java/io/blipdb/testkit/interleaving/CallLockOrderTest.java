@@ -49,6 +49,8 @@ class CallLockOrderTest {
         runClients(false, index -> index < callerCount ? "CALL d.sell()" : "BEGIN; " + body + "COMMIT");
 
         assertChangeCounts(3);
+        // A call's chain can lose one deadlock, and the call another.
+        assertThat(countDeadlocks()).isLessThanOrEqualTo(2L * callerCount * REPETITION_COUNT);
     }
 
     @Test
@@ -56,10 +58,7 @@ class CallLockOrderTest {
         runClients(false, index -> index % 2 == 0 ? "CALL d.transfer(1, 2)" : "CALL d.transfer(2, 1)");
 
         assertChangeCounts(2);
-        for (int nodeId = 0; nodeId < SqlCluster.MEMBER_COUNT; nodeId++) {
-            assertThat(cluster.getTransactionManager(nodeId).getStatus().counters())
-                    .containsEntry("deadlocks", 0L);
-        }
+        assertThat(countDeadlocks()).isZero();
     }
 
     /** MySQL has deadlocks here too. Only the transactions may get 1213. */
@@ -106,6 +105,12 @@ class CallLockOrderTest {
                     .isIn(0, allowsDeadlocks && !sql.startsWith("CALL") ? Response.CONFLICT : 0);
             return runStatements(connection, statements, allowsDeadlocks);
         });
+    }
+
+    private long countDeadlocks() {
+        return IntStream.range(0, SqlCluster.MEMBER_COUNT)
+                .mapToLong(nodeId -> cluster.getTransactionManager(nodeId).getStatus().counters().get("deadlocks"))
+                .sum();
     }
 
     private void assertChangeCounts(int rowCount) {
