@@ -48,4 +48,4 @@ In the first minute of those cold nodes, with 500 connections, it made 135 and 2
 - With few connections the rate is their number divided by a call's latency, which is two rounds: one to enter the queue, and one to commit.
 - With many it is 1 / t. Each call also executes once before it joins, which costs CPU but is not serial.
 - Calls that scan what earlier ones wrote, as to count bookings, are not chained. That needs certification of ranges by value.
-- A call that has lost a deadlock leaves its chain, and [locks in the order of its statements](bugs/program-locks-in-key-order.md).
+- A call that has yielded to a transaction is not chained, and [locks in the order of its statements](bugs/program-locks-in-key-order.md).

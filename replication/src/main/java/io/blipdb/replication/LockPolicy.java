@@ -38,7 +38,10 @@ public record LockPolicy(
     public enum Order {
         /** Two such requests cannot deadlock each other. */
         KEYS,
-        /** The same for an AUTOCOMMIT statement that is the victim of any deadlock. The caller retries it with {@link #ACCESSES}. */
+        /**
+         * The same for an AUTOCOMMIT statement that is the victim of any deadlock. After a DEADLOCK the caller retries it with
+         * {@link #ACCESSES}. A cycle without an open transaction is a CONFLICT instead.
+         */
         YIELDING_KEYS,
         /** As the execution has locked them, so that it deadlocks only where InnoDB would. It takes no deltas, which are reserved first. */
         ACCESSES

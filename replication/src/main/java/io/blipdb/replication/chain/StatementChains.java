@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's {@link Chain}s. A chain queues in the lock table like one autocommit statement, so nodes take turns, and a silent
@@ -216,18 +217,28 @@ public final class StatementChains {
         // The members have timeouts of their own.
         requireNonNull(lockManager.acquireLocks(
                         chain.owner, chain.locks, chain.locks, LockPurpose.PROGRESS, Long.MAX_VALUE))
-                .whenComplete((_, failure) -> handleAnswer(chain, failure == null));
+                .whenComplete((_, failure) -> handleAnswer(chain, failure));
     }
 
-    /** After a refusal, each statement requests its locks by itself, and so gets its own error. */
-    private void handleAnswer(Chain chain, boolean isGranted) {
+    /**
+     * After a refusal, each statement requests its locks by itself, and so gets its own error. After a deadlock only the first
+     * does, which suffices against starvation, and the others start the next chain.
+     */
+    private void handleAnswer(Chain chain, @Nullable Throwable failure) {
         try (var effects = new Effects()) {
             synchronized (this) {
                 if (chain.startsEarly) {
                     return;
                 }
-                if (isGranted && isOpen(chain)) {
+                if (failure == null && isOpen(chain)) {
                     activateNextMember(chain, effects);
+                } else if (failure instanceof TransactionException refusal
+                        && (refusal.getReason() == Reason.DEADLOCK || refusal.getReason() == Reason.CONFLICT)) {
+                    ChainMember first = chain.pollWaiter();
+                    if (first != null) {
+                        effects.completions.addCompletion(first.waiter, null);
+                    }
+                    endChain(chain, effects);
                 } else {
                     chain.removeWaiters(_ -> true)
                             .forEach(member -> effects.completions.addCompletion(member.waiter, null));

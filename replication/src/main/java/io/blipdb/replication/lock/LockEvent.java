@@ -17,7 +17,8 @@ sealed interface LockEvent {
     /** Ends a {@link LockCommand.TryAcquire} at a free row under a table lock, for which {@code tableWait} waits. */
     record TableLocked(long transactionId, long requestId, Lock tableWait) implements LockEvent {}
 
-    record Deadlocked(long transactionId, long requestId, Lock lock) implements LockEvent {}
+    /** With {@code isAmongStatements}, all holders of the cycle are single statements. */
+    record Deadlocked(long transactionId, long requestId, Lock lock, boolean isAmongStatements) implements LockEvent {}
 
     /** Another node has cancelled its wait. */
     record WaitRevoked(long transactionId) implements LockEvent {}

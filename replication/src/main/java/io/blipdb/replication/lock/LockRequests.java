@@ -210,11 +210,14 @@ final class LockRequests {
             case LockEvent.Deadlocked deadlock -> {
                 counters.increment(Counter.DEADLOCKS);
                 int keyspaceId = deadlock.lock().keyspaceId();
+                // A retry in another order would make further statements yield, and so on for as long as the load
+                // lasts.
+                Reason reason =
+                        owner.identity.isYielding() && deadlock.isAmongStatements() ? Reason.CONFLICT : Reason.DEADLOCK;
                 answerRequest(
                         owner,
                         deadlock.requestId(),
-                        new TransactionException(
-                                Reason.DEADLOCK, "Waiting for the row lock would deadlock", keyspaceId));
+                        new TransactionException(reason, "Waiting for the row lock would deadlock", keyspaceId));
             }
             case LockEvent.Fenced fenced -> {
                 // The session's next node takes the earlier locks over, whatever this failure ends.

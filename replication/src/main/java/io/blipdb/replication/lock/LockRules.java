@@ -76,10 +76,10 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
 
     /**
      * Returns false only if no cycle leads through {@code request}. Without granted locks, whoever waits behind it waits for the
-     * same holders. The upgrades at the head of a queue pass each other's locks, and so may wait only for running transactions.
+     * same holders, unless it has passed them. The upgrades at the head of a queue pass each other's locks, and so may wait only for running transactions.
      */
     boolean mayCloseCycle(QueuedRequest request) {
-        return request.holder.hasLocks()
+        return (request.holder.hasLocks() || request.rank == QueuedRequest.HEAD_RANK)
                 && (!request.isUpgrade
                         || !queues.followsOnlyUpgrades(request)
                         || granted.mayHaveWaitingHolder(request.awaitedLocks.getFirst()));

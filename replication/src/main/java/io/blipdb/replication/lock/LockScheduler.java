@@ -244,11 +244,9 @@ final class LockScheduler {
     private void beginWait(QueuedRequest request) {
         LockHolder holder = request.holder;
         releasePreemptibleLock(holder);
-        for (List<WaitForGraph.Edge> cycle = findCycle(request); !cycle.isEmpty(); cycle = findCycle(request)) {
-            breakCycle(cycle);
-            if (holder.queuedRequest == null) {
-                return;
-            }
+        breakCycles(holder);
+        if (holder.queuedRequest == null) {
+            return;
         }
         // Upgrades now pass these; see QueuedRequest.waitsForGrant.
         for (int index = 0; index < holder.getLockCount(); index++) {
@@ -267,6 +265,16 @@ final class LockScheduler {
 
     private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {
         return rules.mayCloseCycle(request) ? new WaitForGraph(queues).findCycle(request) : List.of();
+    }
+
+    private void breakCycles(LockHolder holder) {
+        while (holder.queuedRequest != null) {
+            List<WaitForGraph.Edge> cycle = findCycle(holder.queuedRequest);
+            if (cycle.isEmpty()) {
+                return;
+            }
+            breakCycle(cycle);
+        }
     }
 
     /**
@@ -288,11 +296,26 @@ final class LockScheduler {
                                 || request.holder.findLock(Lock::isTableLock) != null)
                 .or(Iterables.tryFind(waiters, request -> request.holder.identity.isYielding()))
                 .or(waiters.getFirst());
+        boolean isAmongStatements = waiters.stream().allMatch(request -> request.holder.identity.isSingleStatement());
         LockHolder holder = victim.holder;
         cancelWait(holder);
         listener.onEvent(
                 holder.memberId,
-                new LockEvent.Deadlocked(holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst()));
+                new LockEvent.Deadlocked(
+                        holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst(), isAmongStatements));
+        if (holder.identity.isYielding()) {
+            // Otherwise each waiter ahead of it would get the victim's row, and then yield too.
+            moveToHead(
+                    Iterables.find(cycle, edge -> edge.blocker().equals(holder)).waiter());
+        }
+    }
+
+    private void moveToHead(QueuedRequest request) {
+        cancelWait(request.holder);
+        QueuedRequest moved =
+                enqueueRequest(request.holder, request.awaitedLocks, request.remainingLocks, QueuedRequest.HEAD_RANK);
+        grantCandidates.add(moved);
+        breakCycles(request.holder);
     }
 
     /** Returns false if {@code lock} is unavailable, and otherwise ends the preemptible locks of others on it. */

@@ -9,7 +9,7 @@ final class QueuedRequest {
             ? Long.compare(first.rank, second.rank)
             : Long.compare(first.arrivalNumber, second.arrivalNumber);
 
-    /** The rank of an upgrade, of a preempted update lock, and of the request that replaces that. It precedes all others. */
+    /** The rank of an upgrade, of a request to which another has yielded, of a preempted update lock, and of the request that replaces that. It precedes all others. */
     static final long HEAD_RANK = 0;
 
     final LockHolder holder;

@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of the lock table for all resources, modes and flags. */
 class LockModelTest {
@@ -78,6 +80,20 @@ class LockModelTest {
     }
 
     @Test
+    void requestAtTheHeadOfAQueueLeavesNoCycleAfterItsLastLockEnds() {
+        Lock row = createKeyLock(SEATS, 1);
+        acquireLocks(1, row.withMode(RowLockMode.REFERENCE));
+        acquireLocks(2, row.withFlag(LockFlag.PREEMPTIBLE));
+        acquireLocks(3, createKeyLock(TICKETS, 1));
+        acquireLocks(4, Lock.ofGlobal(RowLockMode.SHARED));
+        acquireLocks(1, createKeyLock(TICKETS, 2));
+
+        acquireLocks(2, row.withMode(RowLockMode.PARENT));
+
+        assertThat(canAllHoldersEnd(table)).isTrue();
+    }
+
+    @Test
     void captureIsNotAffectedByLaterCommands() {
         acquireLocks(1, createKeyLock(SEATS, 1), createKeyLock(SEATS, 2));
         acquireLocks(2, createKeyLock(SEATS, 2));
@@ -94,8 +110,9 @@ class LockModelTest {
     }
 
     /** The second table has other buckets, gets its commands through the log's format, and restarts before each. */
-    @Test
-    void randomCommandsHaveOneResultOnAllNodesAndLeaveNoWaiterWithoutACause() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void randomCommandsHaveOneResultOnAllNodesAndLeaveNoWaiterWithoutACause(boolean hasYieldingStatements) {
         var random = new Random(1);
         for (int round = 0; round < ROUND_COUNT; round++) {
             List<LockEvent> expectedEvents = new ArrayList<>();
@@ -103,7 +120,7 @@ class LockModelTest {
             var original = new LockTable(2, (_, event) -> expectedEvents.add(event));
             var restarted = new LockTable(2, (_, _) -> {});
             for (int step = 1; step <= 40; step++) {
-                LockCommand command = createRandomCommand(random, step, original);
+                LockCommand command = createRandomCommand(random, step, original, hasYieldingStatements);
                 byte[] state = LockTableFormat.captureTable(restarted).get();
                 restarted = new LockTable(64, (_, event) -> restartedEvents.add(event));
                 LockTableFormat.restoreTable(restarted, state);
@@ -174,7 +191,8 @@ class LockModelTest {
                 .toList();
     }
 
-    private static LockCommand createRandomCommand(Random random, long requestId, LockTable table) {
+    private static LockCommand createRandomCommand(
+            Random random, long requestId, LockTable table, boolean hasYieldingStatements) {
         long id = random.nextInt(8);
         List<Lock> locks = Stream.generate(() -> createRandomLock(random, id))
                 .limit(1 + random.nextInt(3))
@@ -184,7 +202,9 @@ class LockModelTest {
                 ? List.of()
                 : holder.getLocks().stream().filter(_ -> random.nextInt(8) == 0).toList();
         // Transactions 6 and 7 are later attempts of 0 and 1.
-        var identity = new OwnerIdentity(id % 6 + 1, (int) id / 6);
+        OwnerIdentity identity = hasYieldingStatements && id % 6 >= 2
+                ? OwnerIdentity.YIELDING_STATEMENT
+                : new OwnerIdentity(id % 6 + 1, (int) id / 6);
         return switch (random.nextInt(14)) {
             case 12 -> new LockCommand.TakeOver(id, requestId, identity);
             case 13 -> new LockCommand.Revoke(id, 1, LockCommand.Revoke.Scope.values()[random.nextInt(3)]);

@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -53,6 +54,20 @@ class CallLockOrderTest {
         assertThat(countDeadlocks()).isLessThanOrEqualTo(2L * callerCount * REPETITION_COUNT);
     }
 
+    /** If retries in the order of the statements made other calls use it too, each later call would lose a deadlock. */
+    @Test
+    void deadlocksOfCallsEndAfterTheTransactionThatCausedThem() {
+        cluster.executeScript(administrator, "BEGIN; " + formatChange("2") + "DO 0");
+        List<CompletableFuture<Void>> clients = startClients(false, _ -> "CALL d.transfer(2, 1)");
+        cluster.runUntil(() -> false, Duration.ofMillis(50));
+
+        cluster.executeScript(administrator, formatChange("1") + "ROLLBACK");
+
+        clients.forEach(cluster::awaitResult);
+        assertChangeCounts(2);
+        assertThat(countDeadlocks()).isBetween(1L, (long) CLIENT_COUNT * REPETITION_COUNT / 2);
+    }
+
     @Test
     void callsInOppositeOrdersAllCommitWithoutADeadlock() {
         runClients(false, index -> index % 2 == 0 ? "CALL d.transfer(1, 2)" : "CALL d.transfer(2, 1)");
@@ -77,10 +92,14 @@ class CallLockOrderTest {
     }
 
     private void runClients(boolean allowsDeadlocks, IntFunction<String> scripts) {
+        startClients(allowsDeadlocks, scripts).forEach(cluster::awaitResult);
+    }
+
+    private List<CompletableFuture<Void>> startClients(boolean allowsDeadlocks, IntFunction<String> scripts) {
         List<SimulatedConnection> connections = IntStream.range(0, CLIENT_COUNT)
                 .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
                 .toList();
-        IntStream.range(0, CLIENT_COUNT)
+        return IntStream.range(0, CLIENT_COUNT)
                 .mapToObj(index -> runStatements(
                         connections.get(index),
                         Collections.nCopies(
@@ -89,8 +108,7 @@ class CallLockOrderTest {
                                 .flatMap(Stream::of)
                                 .iterator(),
                         allowsDeadlocks))
-                .toList()
-                .forEach(cluster::awaitResult);
+                .toList();
     }
 
     private static CompletableFuture<Void> runStatements(
@@ -109,7 +127,10 @@ class CallLockOrderTest {
 
     private long countDeadlocks() {
         return IntStream.range(0, SqlCluster.MEMBER_COUNT)
-                .mapToLong(nodeId -> cluster.getTransactionManager(nodeId).getStatus().counters().get("deadlocks"))
+                .mapToLong(nodeId -> cluster.getTransactionManager(nodeId)
+                        .getStatus()
+                        .counters()
+                        .get("deadlocks"))
                 .sum();
     }
 
