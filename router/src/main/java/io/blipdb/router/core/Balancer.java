@@ -128,12 +128,16 @@ final class Balancer {
     private void updateDampedWeights() {
         double totalWeight = sumShares(share -> share.weight);
         double totalCount = sumShares(share -> share.previousActiveCount);
-        for (Share share : shareByChannel.values()) {
+        shareByChannel.forEach((channel, share) -> {
+            // A failover may have emptied the channel since the count.
+            int currentCount = share.rating.isRecovering()
+                    ? Math.min(share.previousActiveCount, channel.getStreamCount())
+                    : share.previousActiveCount;
             double fraction = share.weight == 0 ? 0 : share.weight / totalWeight;
             double initialCount = totalCount * Math.min(fraction, INITIAL_FRACTION / shareByChannel.size());
-            double count = Math.max(share.previousActiveCount, initialCount) + PRIOR_SESSION_COUNT * fraction;
+            double count = Math.max(currentCount, initialCount) + PRIOR_SESSION_COUNT * fraction;
             share.dampedWeight = Math.pow(count, 1 - STEP_EXPONENT) * Math.pow(fraction, STEP_EXPONENT);
-        }
+        });
     }
 
     private void updateShedProbabilities() {

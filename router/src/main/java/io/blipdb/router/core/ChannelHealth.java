@@ -14,6 +14,12 @@ final class ChannelHealth {
     /** The balancer acts once a second, and would move sessions for the noise of a shorter mean. */
     private static final double BALANCING_SMOOTHING_FACTOR = 1.0 / 100;
 
+    /** For each tick, so that mean follows the last 10 s, and the start of a fault hardly raises it. */
+    private static final double LONG_TERM_SMOOTHING_FACTOR = 1.0 / 2000;
+
+    /** A latency above this multiple of the long-term one is not usual, as on a node that has just been starved of CPU. */
+    private static final int MAX_USUAL_MULTIPLE = 2;
+
     /** One long stall must not outweigh many good samples. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -33,6 +39,7 @@ final class ChannelHealth {
     private long barrierWaitNanos;
     private double latencyNanos;
     private double usualLatencyNanos;
+    private double longTermLatencyNanos;
     private double balancingLatencyNanos;
     private double roundTripNanos;
     private long burstNanos;
@@ -83,7 +90,7 @@ final class ChannelHealth {
         balancingLatencyNanos =
                 addSample(balancingLatencyNanos, pingWaitNanos + ownBarrierNanos, BALANCING_SMOOTHING_FACTOR);
         if (heartbeat.pendingBarrierNanos() == 0) {
-            usualLatencyNanos = latencyNanos;
+            usualLatencyNanos = Math.min(latencyNanos, MAX_USUAL_MULTIPLE * longTermLatencyNanos);
         }
     }
 
@@ -144,6 +151,11 @@ final class ChannelHealth {
     /** Returns the part of the latency that the load of the node can change. */
     long getBalancingLatencyNanos() {
         return (long) balancingLatencyNanos;
+    }
+
+    /** Called at each tick at which the channel does not lag. */
+    void updateLongTermLatency() {
+        longTermLatencyNanos += (latencyNanos - longTermLatencyNanos) * LONG_TERM_SMOOTHING_FACTOR;
     }
 
     /** Returns the latency at the start of the pending barrier, which a fault since then has not raised. */

@@ -42,6 +42,10 @@ final class ChannelWeight {
         return (double) memberCount / Math.max(1, healthyCount);
     }
 
+    boolean isRecovering() {
+        return recoveryFactor < 1;
+    }
+
     /** Called at each tick. Returns the weight, which is 0 only for an unhealthy channel. */
     double updateWeight(long elapsedNanos, double memberFactor) {
         double change = channel.isHealthy() ? elapsedNanos / RECOVERY_NANOS : -elapsedNanos / FAILURE_NANOS;

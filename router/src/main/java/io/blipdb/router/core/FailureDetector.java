@@ -15,7 +15,7 @@ final class FailureDetector {
     private static final int LATENCY_MULTIPLE = 2;
 
     /**
-     * A channel may also lag by this multiple of its own latency, so a node that is merely slow is left to the balancer.
+     * A channel may also lag by this multiple of its usual latency, so a node that is merely slow is left to the balancer.
      * That delays no failover of a node at the median, as long as the median is below the base timeout.
      */
     private static final int OWN_LATENCY_MULTIPLE = 3;
@@ -62,6 +62,9 @@ final class FailureDetector {
             boolean hasProgressed = channel.getHealth().pollBarrierCompletion();
             channel.setLagging(exceedsLimit.test(channel.getHealth())
                     || (channel.isLagging() && hasAlternative && !hasProgressed));
+            if (!channel.isLagging()) {
+                channel.getHealth().updateLongTermLatency();
+            }
         }
     }
 

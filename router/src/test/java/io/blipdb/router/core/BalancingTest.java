@@ -151,6 +151,33 @@ class BalancingTest extends FakeNodeFixture {
         assertThat(countSessions(1)).isZero();
     }
 
+    /** As a node does that is starved of CPU. */
+    @Test
+    void recentSlowdownDoesNotRaiseTheTimeout() {
+        nodes.get(1).barrierNanos = Duration.ofMillis(55).toNanos();
+        runFor(Duration.ofSeconds(1));
+        assertThat(countSessions(1)).isPositive();
+
+        pauseAndResume(nodes.subList(1, 2), Duration.ofMillis(80));
+
+        assertThat(countSessions(1)).isZero();
+    }
+
+    @Test
+    void faultDoesNotRaiseTheTimeoutOfTheNext() {
+        for (int waitMillis = 5; waitMillis <= 8000; waitMillis += 5) {
+            nodes.get(1).pendingBarrierNanos = Duration.ofMillis(waitMillis).toNanos();
+            runFor(Duration.ofMillis(5));
+        }
+        nodes.get(1).pendingBarrierNanos = 0;
+        runFor(Duration.ofSeconds(8));
+        assertThat(countSessions(1)).isPositive();
+
+        pauseAndResume(nodes.subList(1, 2), Duration.ofMillis(80));
+
+        assertThat(countSessions(1)).isZero();
+    }
+
     @Test
     void coldNodeGetsLittleLoad() {
         nodes.get(1).uptimeNanos = Duration.ofSeconds(3).toNanos();
