@@ -72,7 +72,8 @@ A cold one-core node got 4,500 transactions and 30,000 reads a second at once, o
 | That and the longer turn | 310 to 452 | 6,480, 5,310, 4,597, 4,459, 4,569 |
 
 The first three runs of the second row included the temporary sampling thread. The second change was not measured without the first.
-**The node still commits a third less than the release in these seconds.** Its reads are lower by the same share, so that is CPU time for each request and not the order of work. The compilers take 40 to 50% of the core in both versions.
+**The node still commits 30 to 40% less than the release in these seconds.** Its reads are lower by the same share, so that is CPU time for each request and not the order of work. The compilers take 40 to 50% of the core in both versions.
+The event loop's profile is flat: no method has 4% of its 633 samples.
 
 The longer turn could delay fast statements beside a flood of slow ones, by at most their own time. With 200 clients that summed 3,000 rows each, the on-sale's p99 was 89 to 153 ms against 72 to 91, in one run each with baselines of 20 to 60.
 

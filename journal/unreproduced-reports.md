@@ -35,7 +35,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 |---|---|
 | A first burst of 100 lookups of thousands of keys raises the p99 up to 5 times, and a flood of new shapes up to 25 times for a second | The planner is still being compiled. [Three remedies](cold-nodes.md#floods-of-new-shapes) were rejected. Reports and slow readers [stay within 3 times](admission.md). |
 | A cluster can have an election in its first second, or in a bulk load on one-core nodes | The group thread [loads classes or waits for its core](cold-nodes.md#elections), for as long as a real fault takes to detect. A longer timeout and a higher priority both cost more than they gain. |
-| A cold one-core node in an overload commits a third less than release 0.3.0 in its first 13 s | [Two causes](cold-nodes.md#overload) of a larger loss are fixed. |
+| A cold one-core node in an overload commits 30 to 40% less than release 0.3.0 in its first 13 s | [Two causes](cold-nodes.md#overload) of a larger loss are fixed. |
 | The first inserts of 25 nodes into one table wait for up to 26 reservations | They [queue for the counter's lock](auto-increment.md#twenty-five-nodes). Avoiding that needs a new kind of log entry. |
 | The direct clients of a [starved](long-faults.md) or [throttled](store-compaction.md) node wait for minutes | A node that ran 5% of the time for 30 s under the on-sale delayed requests by up to 30 s. None failed or was wrong. Throttling was not run again. |
 | 30,000 transactions a second are [not held](where-the-time-goes.md) | The README's limits state it. |
