@@ -18,6 +18,7 @@ The [prefaulter](tail-latency.md) was meant to prevent this, but at a tenth of a
 
 A node now leads its heap by at least a quarter of its target, up to 1 GiB, and does not pause while less than three quarters of that are left. In `PrefaultPolicyTest`'s model of such a host, the heap allocates
 none of its 2,400 MiB of growth itself, against 1,794 MiB. An idle node with 8 GiB holds about 0.5 GiB more for it. The machine on which this was written needs only 0.5 ms for a MiB, so it cannot show the gain.
+With both changes, 25 nodes on new VMs had no election in a cold load of 1 GB, nor in the 260 s after it. That load had 42 MB/s, under half of the first one's rate. A second run, with 90,000 connections, had one.
 
 | Rejected | Why |
 |---|---|
@@ -55,7 +56,7 @@ while other clients load their seats. Both now have 64 logins pending for each n
 | An idle cluster; the 2.6 s were its first logins | 2.9, 2.1 | 2.6, 1.2 |
 | Beside a bulk load | 10.8 | 2.9, 2.2 |
 
-The server's login path is unchanged. The 15,000 logins on separate machines were not repeated.
+The server's login path is unchanged. In a later run on separate machines, all 20 clients connected in time.
 
 ## Overload
 
