@@ -128,3 +128,22 @@ Until then, a pool of replicas with its own port takes reads off the members by 
 
 The reservations' queue, the replicas' barrier rounds and the routers' balancing have changed since twenty replicas lowered the capacity, and only a model says that they now raise it. Do they, on 8 cores each, and does the cluster reach a million reads a second?
 Twenty-five such nodes do not fit one machine, and their 40,000 connections need twenty more for routers and clients.
+
+## Second run on 25 machines
+
+948a54fa, in a closed loop with 33 reads for a write, one run for each number of connections. In the first, half of the replicas were killed at 150 s and the rest at 205 s, without an election. The second had one election.
+No request failed, and every answer was checked. The hosts withheld up to 3 cores of a node and 5 of a client. The first run's reads are its commits times 33.
+
+| Connections | 40,000 | 40,000 | 40,000 | 90,000 |
+|---|--:|--:|--:|--:|
+| Replicas | 0 | 10 | 20 | 20 |
+| Writes/s | 17,300 | 21,800 | 22,400 | **31,866** |
+| Reads/s | 571,000 | 719,000 | 739,000 | **1,050,919** |
+| Statements/s of the median member; replica | 169,000 | 44,000; 79,000 | 16,000; 41,000 | 16,000; 67,000 |
+| Idle cores of the median member; replica | 1.0 | 2.3; 2.2 | 3.0; 2.4 | 2.3; 2.1 |
+| Routers' failover moves/s | 80 | 340 | 520 | 1,100 |
+
+With 40,000 connections the loop was bound by latency, not by any node: 40 ms a read. With 90,000 the median client's read took 67 ms and its write 284, with a p99 of 650.
+On two sampled replicas a barrier's round took 40 to 44 ms, against 15 to 19 on the members, and apply another 10 to 17.
+
+So a replica added at least 24,000 reads a second, which is 0.21 of what a member serves alone, not the 0.8 of the target. The writes nearly doubled meanwhile, and every node applies them all. No run found the replicas' own limit.
