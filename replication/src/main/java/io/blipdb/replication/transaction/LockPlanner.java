@@ -55,7 +55,7 @@ final class LockPlanner {
         needed = concat(needed, plainReads == null ? List.of() : plainReads);
         needed = concat(needed, locksKeys ? List.of() : listFirstInsert(keys, kind, held));
         List<Lock> missing = LockSets.fitsRequest(needed) ? needed : omitHeldLocks(needed, held);
-        List<Lock> request = LockSets.coverLocks(missing);
+        List<Lock> request = ForeignKeyOrder.sortLocks(LockSets.coverLocks(missing), policy.children());
         boolean mayBeWeak = (kind.isAppend() || (excludes && kind == StatementKind.WRITE))
                 && !isLarge
                 && !pending.locksTables
