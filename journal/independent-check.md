@@ -256,3 +256,75 @@ No acknowledged commit was lost or applied twice, no failed one was visible, com
 
 The checker accepts errors of a client whose own node or router has failed, or while all nodes are down; 1213 in the random transactions, list appends, later writes and sales of the last unit; and timeouts of table locks.
 It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` and `NOWAIT` were right about contended rows. Wiped nodes caught up from the log, so these runs had no full copy. A further minute with `log_retention` at 1 MiB had 10,065 operations, four requests for a full copy and no violation. Clocks, server-side prepared statements and changes of members were not exercised.
+
+# The history check of release 0.4.0
+
+Someone who wrote none of the code listed what the brief and the manual promise, recorded each request and response of 64 clients under faults, and checked the record. The scripts are not in the repository, and share no code with it.
+
+## Method
+
+Five members, two replicas (one in a pool of its own), a standby and two routers ran on six cores, each node with its own network namespace and ext4 volume. A power loss shuts the file system down without a flush,
+drops the node's packets, and erases its witness. Each one discarded an unsynced file that had been written to prove that. Only one member and one router used the optimizing compiler, which would otherwise have taken the cores after each restart.
+`log_retention` was 32 MiB, to provoke full copies.
+
+A run has three segments on one cluster: on loopback; with 1 ms added between nodes (1.3 ms measured); and with that delay and the on-sale through both routers, at 80% of the rate that 512 closed-loop connections
+had just reached beside the recorded clients. Faults follow each other after 1 to 6 s. Each segment's record is checked against the tables of all seven serving nodes. At the end those of two nodes, and of the promoted standby, must still be the same.
+40% of the operations use server-side prepared statements. The checker detected each of 24 deliberate corruptions of a record.
+
+| Promise | Workload and check |
+|---|---|
+| An acknowledged commit is stored once, a failed one never, and an unknown one atomically | Most writes add a ledger row without a unique key. Transfers by statements, trigger, `CALL` and pipeline; clients that disconnect after sending `COMMIT` |
+| One order, and strict serializability | Equal tables and `blipdb verify`; a dependency graph of list appends; snapshots that sum all balances |
+| Fresh reads on every member, replica and router; no data without a quorum, or from a standby | A reader for each endpoint that takes no lock; "zero rows", 1062, 1451, 1452 and "sold out" each need a committed cause |
+| No seat is sold twice; locks exclude, and survive blips and moves | Payments under `FOR UPDATE`, held for up to 2 s; claims of a unique key; a queue and seats with `SKIP LOCKED`; named and table locks |
+| A counter sells exactly its stock, and keeps what it has promised | Guarded decrements in transactions, with autocommit and in calls; in the second run also read afterwards |
+| A program has each effect once; chained calls sell each unit once, in real-time order | Twelve clients call for one row in bursts, beside transactions; triggers that fire triggers; a call with two commits |
+| Unique and foreign keys hold; generated ids are unique and increase | Addresses that differ in case and accents; `RESTRICT` and `CASCADE` |
+| Each statement of a batch has its own result | Multi-statement requests, and pipelines with and without autocommit |
+| A moved session keeps its state | Variables, prepared statements, connection id, `LAST_INSERT_ID()` |
+| DDL is atomic on all nodes, and a new index equals its table | Two clients add and drop columns and indexes, and copy the tables in use |
+| A blip causes no error, view change or full copy; a minority's fault stops no other endpoint; all nodes rejoin | Every error is classified by its route and the faults that it overlaps; a writer for each endpoint |
+
+The faults are pauses, disk stalls, packet loss, and full, partial, one-way and flapping cuts, for 0.2 to 7.5 s or for 14 s; cuts from the clients; a partition without a quorum; kills, graceful restarts and reboots;
+wiped and rolled-back volumes; and power loss of a minority or of all. They hit members, replicas, the standby and routers, also together.
+
+## Results
+
+Each run was made once.
+
+| | `da9608ad`, seed 4001 | SECOND_RUN |
+|---|--:|--:|
+| Minutes under faults | 30.6 | |
+| Faults; power losses among them; of all members | 154; 15; 3 | |
+| Recorded operations; commits with a ledger row | 575,201; 307,516 | |
+| Calls; chained writesets, at least | 75,663; 44,843 | |
+| Pipelined batches; schema changes; requests for a full copy | 24,329; 748; 8 | |
+| On-sale: capacity and offered rate in tx/s; commits under faults | 897, 717; 438,224 | |
+| **Lost or repeated commits, and wrong answers** | **0** | |
+| Deadlocks between a parent's deletion and a child's insert | 72 | |
+
+During a minority's fault no other endpoint went without a commit for more than 1.2 s. These were all other findings of the first run:
+
+| Finding | Count | Explanation |
+|---|--:|---|
+| 1213 for a lock cycle in a transaction with one insert of a child, or one deletion of its parent | 72 | **A bug**, [fixed](bugs/parent-deletion-deadlocks-with-child-insert.md) |
+| `LOCK TABLES` took up to 30 s with `lock_wait_timeout` at 1 s, and others got 1205 behind it | 8 | It awaits the [lease of a rebooted member's predecessor](bugs/second-process-ends-revoke-early.md), and further faults prolonged that. Only the protocol's page said so; those for users now do. |
+| A routed session in DDL, `LOCK TABLES`, `GET_LOCK`, `RELEASE_LOCK` or a call with two commits lost its node, and was closed or got 1047 | 13 | The open `pinned_session_is_closed` |
+| A routed read-only transaction, and a payment whose plain read had changed, got 1213 in a crash | 2 | Their replay differs, as documented |
+| An effect under a lock was repeated, and at most one of its transactions committed | 15 | That payment, and holders whose own node or router, or the quorum, had failed. None was in a blip. |
+
+**The on-sale did not keep up with 80% in two of three parts.** Restarted nodes take CPU from the same six cores, and one part had 14 s without a quorum and a power loss of all nodes. Those committed 519 and 426 tx/s, with a backlog of up to 87 s,
+so they tested an overload. Its 188,035 failed requests, which include those still queued at the end, were in the two parts that stopped a router. The part without that had none. Its own verification found no wrong answer.
+
+## Gaps
+
+- The checker accepts the documented errors while a client's own node or router has failed, or there is no quorum, and 1213 after a plain read. It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` was right to pass a row.
+- The on-sale's failed requests have no times, so only their first examples were compared with the faults.
+- A power loss drops the page cache and the uncommitted journal, but not a device's write cache, and tears no sector.
+- Not exercised: clocks, changes of members or accounts, `KILL`, the global read lock, DDL of programs, temporary tables, TLS clients, the binary log, and a promotion under load, which `blipdb check --standbys` has.
+
+## Mistakes
+
+- The checker took only `GET_LOCK` for a statement that pins a session, and reported two closes in `RELEASE_LOCK`. The manual lists both as irreversible.
+- It first accepted every 1213 of the foreign key workloads, so the first segment looked clean. Reading the accepted errors by statement showed the deadlock, and a list of long waits showed those of `LOCK TABLES`. Both have rules now, except the wait of `LOCK TABLES` itself.
+- One login was reported as a hang of 75 s. It began 7 ms after its node's power loss had started, and the client turned TCP keepalives on only after the handshake.

@@ -297,8 +297,10 @@ final class LockAcquisition {
             step = keepsLocks ? step : Step.COMPLETE;
             return null;
         }
-        List<Lock> locks = ForeignKeyOrder.sortLocks(LockSets.coverLocks(
-                concat(concat(keys, ranges), manager.getTable().listBlocked(owner, entries))), settings.getPolicy().children());
+        List<Lock> locks = ForeignKeyOrder.sortLocks(
+                LockSets.coverLocks(
+                        concat(concat(keys, ranges), manager.getTable().listBlocked(owner, entries))),
+                settings.getPolicy().children());
         boolean locksReads = currentPlan.excludes() || statement.locksPlainReads();
         if (isFree || !isSingleStatement() || hasAwaitedHolders || locksReads || isExecuting || !restarts.isAllowed()) {
             List<Lock> request = locks.isEmpty() ? locks : LockPlanner.addReferences(locks, pending, settings);

@@ -44,7 +44,9 @@ class ParentLockOrderTest {
 
         cluster.executeStatement(firstInserter, "COMMIT");
 
-        assertThat(cluster.awaitResult(deletion).errorNumber()).as("the deletion").isEqualTo(deletionError);
+        assertThat(cluster.awaitResult(deletion).errorNumber())
+                .as("the deletion")
+                .isEqualTo(deletionError);
         cluster.executeStatement(deleter, "COMMIT");
         assertThat(cluster.awaitResult(insert).errorNumber()).as("the insert").isEqualTo(insertError);
     }
@@ -76,6 +78,8 @@ class ParentLockOrderTest {
                     .as("the errors for event %d", event)
                     .isSubsetOf(0, 1452);
         }
-        assertThat(cluster.executeStatement(firstInserter, "SELECT id FROM ticket").listKeys()).isEmpty();
+        assertThat(cluster.executeStatement(firstInserter, "SELECT id FROM ticket")
+                        .listKeys())
+                .isEmpty();
     }
 }
