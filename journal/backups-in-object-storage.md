@@ -90,7 +90,8 @@ so a 10 Gbit/s link would be bound by the cores. A second backup of the idle sto
 | `nice -n 19` | 4.6 | 27 |
 | `chrt --idle 0` | 3.8, 5.5, 4.6 | 15, 38, 35 |
 
-The cause is the competition for four cores. Idle priority is not the default, because a backup on a busy machine would then never end, and because it does not apply between sessions or control groups that the kernel schedules as groups.
+The cause is the competition for four cores. Idle priority was not made the default, because a backup on a busy machine would then never end, and because it does not apply between sessions or control groups that the kernel schedules as groups.
+[The second round](backup-speed.md) replaced this method and these figures.
 
 ## The log archive
 

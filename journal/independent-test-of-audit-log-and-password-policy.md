@@ -14,10 +14,10 @@ Three nodes behind a router, with PyMySQL and the `mysql` client, and MySQL 8.4 
 
 | Tried | Result |
 |---|---|
-| 22 marked passwords: in account and replication statements, comments, syntax errors, `PREPARE`, procedures and failed logins, with `long_query_time = 0` | None in an audit file or a node's log |
+| About 20 marked passwords: in account and replication statements, comments, syntax errors, `PREPARE`, procedures and failed logins, with `long_query_time = 0` | None in an audit file or a node's log |
 | Newlines, quotes, NUL, ESC and U+2028 in statements, and newlines and quotes in user names | Each line parses. DEL is not escaped, which JSON permits. |
 | Multi-statement requests, `CALL`, `LOAD DATA LOCAL`, `COM_INIT_DB`, `COM_PROCESS_KILL`; DDL and denied changes of unaudited users | One record and one result each |
-| 8 clients while each node is paused and killed, one is cut off and one stopped, and the files are moved away | All 22,160 marked statements have a record. 34 have a second one, each after a move. All 336 logins have one. |
+| 8 clients while each node is paused and killed, one is cut off and one stopped, and the files are moved away | All 22,159 marked statements have a record. 34 have a second one, each after a move. All 336 logins have one. |
 | 212 wrong passwords through those faults, with a limit of 150 | 146 got 1045 and the others 3955. The log has 149 with 1045, since a router repeats a login that was in flight. |
 | `SHOW CREATE USER` for 13 sets of options; 12 sequences of failures, unlocking, expiry and locked accounts; the sandbox | MySQL's numbers and texts, except for `COMMENT`, which is 1235 |
 
