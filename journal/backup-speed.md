@@ -45,9 +45,17 @@ With 2.06 GB, the sum is within that machine's noise, except for memory. Three r
 | Before | 29.0, 25.4, 29.2 s | 23.7, 25.8, 26.5 s | 881 to 1,010 MiB |
 | After | 30.0, 27.5, 25.0 s | 24.1, 23.0, 24.2 s | 507 to 580 MiB |
 
+## On a quiet machine
+
+[The manual](../docs/backups.md#speed) has the figures, from `--store-mb 1500 --warmup 30 --transfer-count 0` and from `--backup-count 0`. The earlier code was not run there.
+The cluster's p99 meets its target, but that of the backed-up node's own clients rose 2.3, 1.5 and 1.8 times, while the cluster's median rose by 2 to 9%. The cause was not isolated; the node's flush and verification,
+which keep the node's priority, are the candidates.
+
+The 80% are missed by 0.7 to 2 s. A `create` without chunks takes 4.5 to 4.8 s, and a first one 16.8 to 18.1 s more, against 16.5 s on the link. So nearly all of the loss is outside the transfer.
+
 ## What stands in the way
 
-There, the JVM, the SDK and scrypt take 2.5 s before any chunk, and a restore takes 2 s to open its node's layers. Starting the node's checkpoint during that time would gain a constant second or two,
+On the two busy cores, the JVM, the SDK and scrypt take 2.5 s before any chunk, and a restore takes 2 s to open its node's layers. Starting the node's checkpoint during that time would gain a constant second or two,
 but a wrong passphrase would then cost a verification of the whole store.
 
 Before its first chunk, `create` waits for the node's verification and then for its own hashing, together 1.5 to 2 s for each GB on those cores, against 8 s on the link. The manifest, which protects the chunks from `prune`,
