@@ -45,4 +45,15 @@ public record LoadOptions(
                 Math.ceilDiv(threadCount, nodeCount) * nodeCount,
                 seed);
     }
+
+    int countThreadsPerNode(int nodeCount) {
+        return threadCount % nodeCount == 0 ? threadCount / nodeCount : threadCount;
+    }
+
+    /** Returns a thread's share of the connections of each node that it serves. The first threads take the remainder. */
+    int computePoolSize(int threadIndex, int nodeCount) {
+        int threadsPerNode = countThreadsPerNode(nodeCount);
+        int indexAtNode = threadIndex * threadsPerNode / threadCount;
+        return Math.ceilDiv(connectionsPerNode - indexAtNode, threadsPerNode);
+    }
 }

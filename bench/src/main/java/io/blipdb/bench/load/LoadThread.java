@@ -47,9 +47,8 @@ final class LoadThread implements AutoCloseable {
                 pools.add(new ConnectionPool(connector, nodeIndex, nodeCount));
             }
         }
-        int threadsPerNode = options.threadCount() * pools.size() / nodeCount;
-        this.poolSize = options.connectionsPerNode() / threadsPerNode;
-        this.loginsPerRound = Math.max(1, Target.MAX_PENDING_LOGINS_PER_NODE / threadsPerNode);
+        this.poolSize = options.computePoolSize(threadIndex, nodeCount);
+        this.loginsPerRound = Math.max(1, Target.MAX_PENDING_LOGINS_PER_NODE / options.countThreadsPerNode(nodeCount));
     }
 
     /** Opens the connections in rounds, each with this thread's share of the pending logins of each node. */
