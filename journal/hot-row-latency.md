@@ -59,3 +59,17 @@ What remains is a cheaper hop through the router, or a commit of one hop for wri
 | Half of the rate while any one node pauses | Five nodes, each paused for 3 s in turn, in six runs that cover the four patterns: no second after the first fell below 0.75 of its run's mean. `HotRowPauseTest` checks it in the simulator. |
 | Under 1% get 1213 | None without faults, after the opening. Of the runs with pauses, those of `LOAD_THEN_COUNTER` had 1.5 and 2.4%, which is about one failure for each buyer, as at any opening. |
 | `SKIP LOCKED` with 2,500 buyers at 0.8 of its rate with 64 | 16,625 / 13,371 / 14,686 against 5,330 / 3,500 / 3,305 sales/s, with an unrelated p99 of 16 to 18 ms |
+
+## What stands in the way
+
+A second reading of the chain found no step that can go without another commit protocol or a weaker promise. The trace was not repeated. `scripts/measure-hot-rows` repeats the comparison with MySQL.
+
+| Step | Why it stays |
+|---|---|
+| Two hops and a sync, 2.2 ms | The next holder's answer shows the row, so the commit has to be durable first. |
+| Three statements, 1.8 ms | They are the client's. Nearly all of it is four wake-ups each, through the router. |
+| The second round at `REPEATABLE READ` | A `NOWAIT` has to get a row that a silent node has only read, and must not get one whose write that node has answered. It can tell them apart only if the write is in the log before its answer. |
+
+The barrier before a plain read queues could go, which would restore the former limit of rounds in `HotRowTest`. It precedes the wait for the row, so it would gain no sale, and was left.
+
+At 170 to 250 sales a second, the default lock wait timeout of 50 s covers a queue of 8,500 to 12,500 buyers. The ones behind get 1205: `long_queue_of_hot_row_times_out`.

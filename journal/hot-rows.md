@@ -68,6 +68,31 @@ request, and each waiter that left examined the whole queue ahead of it. The que
 
 Only the first row isolates this change. On four cores that nodes, router and clients share, a first opening with cold code still sells almost nothing for a second.
 
+### Cold nodes
+
+With 12,500 buyers, five cold nodes sold 5 or 6 units in the first second: one on each node, since each awaited its own first use of the counter. A timeline of 1,500 buyers on four shared cores showed three phases:
+
+| Until | Phase |
+|--:|---|
+| 0.9 s | The first statements arrive. Meanwhile each sale under the row lock takes up to 0.5 s, since its statements wait behind those of the others. |
+| 1.2 s | The last node's waiters leave the queue, execute again, and get their deltas. |
+| 1.5 to 2 s | All buyers advance in step through their inserts, and only then commit. |
+
+A queued delta of a transaction now counts as that first use on all nodes. In `HotRowTest` that leaves 2 sales under the row lock instead of 5. On those cores the gain is within the noise. Three alternating runs each:
+
+| Sales of 1,500 buyers | Before | After |
+|---|--:|--:|
+| Cold nodes, first second | 1 / 1 / 1 | 1 / 1 / 1 |
+| The second one | 5 / 2 / 3 | 13 / 7 / 8 |
+| First second of the next opening | 223 / 627 / 4 | 848 / 111 / 602 |
+
+**Wrong guess:** that the serial sales were the cause. The other phases remain, as `large_opening_sells_late`. Sales without a counter, of one statement, made 1,437 and 4,962 in those first seconds.
+
+| Not built | Why |
+|---|---|
+| Take deltas without awaiting a first use, now that upgrades are cheap | If the buyers do read the counter, thousands hold it for up to a minute, and any blip of one of their nodes stops the sale. |
+| Admit the waiters in steps, as earlier ones end | It delays buyers whose transactions are slow, and the arrival of the first statements alone takes most of that second. |
+
 ### Buyers who read the counter afterwards
 
 With 1,200 buyers, `COUNTER_THEN_RELOAD` stopped for 4 to 20 s in two of two runs. Hundreds of them were granted deltas together, and each upgrade then searched all the others for a cycle. There were three causes:
