@@ -73,3 +73,12 @@ A second reading of the chain found no step that can go without another commit p
 The barrier before a plain read queues could go, which would restore the former limit of rounds in `HotRowTest`. It precedes the wait for the row, so it would gain no sale, and was left.
 
 At 170 to 250 sales a second, the default lock wait timeout of 50 s covers a queue of 8,500 to 12,500 buyers. The ones behind get 1205: `long_queue_of_hot_row_times_out`.
+
+One run of that script on an idle 32-core machine, whose vCPUs waited 56 s in 135 s for the host, with 63 buyers and no 1213:
+
+| Sales/s | BlipDB | One MySQL 8.4 | Ratio |
+|---|--:|--:|--:|
+| `LOCK_COUNT_INSERT` | 192 | 387 | 0.496 |
+| `COUNTER_THEN_RELOAD` | 192 | 520 | 0.37 |
+| `LOAD_THEN_COUNTER` | 215 | 653 | 0.33 |
+| The same at `REPEATABLE READ` | 132 | The same | 0.20 |
