@@ -111,11 +111,6 @@ public final class LearnerServer {
             peer.setLink(link);
             updateFeed(link, report.subscription());
         }
-        if (link.getIdentity().id() == 67
-                && report.subscription().sourceId() == context.config().localId())
-            System.out.println("DBG n" + context.config().localId() + " sub "
-                    + report.subscription().lastSeqno() + " cur " + report.equals(peer.findCurrentReport()) + " feed "
-                    + feedsByLearnerId.get(67) + " wr " + link.isWritable());
         link.sendFrame(context.messenger().encodeMessage(createDigest(report)));
     }
 

@@ -66,12 +66,6 @@ final class LogFeed {
         }
     }
 
-    @Override
-    public String toString() {
-        return "sent " + sentSeqno + " bytes " + sentBytes + " reading " + isReading + " att "
-                + subscription.attempt() % 1000;
-    }
-
     void sendEntries() {
         Log log = context.replica().getLog();
         long committedSeqno = context.replica().getCommitted().seqno();

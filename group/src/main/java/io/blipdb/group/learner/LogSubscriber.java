@@ -97,15 +97,6 @@ final class LogSubscriber implements LogSources {
             sourceId = selectedId;
             restartFeed();
         }
-        if (context.config().localId() == 67)
-            System.out.println("DBG " + context.clock().getNowNanos() / 1000000 + " src " + sourceId + " att "
-                    + attempt % 1000 + " last " + getLastSeqno() + " committed " + replica.getCommitted() + " cap "
-                    + replica.getDurability().hasCapacity() + " unsynced "
-                    + replica.getLog().getUnsyncedBytes() + " "
-                    + sources.getAll().stream()
-                            .map(s -> s.node.id() + ":" + s.isInContact() + ":" + s.status.firstSeqno() + "-"
-                                    + s.status.committed().seqno())
-                            .toList());
         // A donor's pinned log may be the only one with the entry, and its blip must not cost another full copy.
         boolean isRetained = sources.getAll().stream()
                 .anyMatch(other -> other.hasEntryAfter(getLastSeqno())
