@@ -75,6 +75,16 @@ Three members shared two to four cores of a busy machine, so these show only tha
 
 The proxy ends each TCP connection, so it does not show the limit of the send buffer. With Linux's default of 4 MB that is at most 50 MB/s at 80 ms; raise `net.ipv4.tcp_wmem` and `tcp_rmem` for more.
 
+One run each of `scripts/measure-replicas` at 04ee00ff, on a quiet 32-core machine:
+
+| Case | Result | Target |
+|---|---|---|
+| 200 reports in their own pool, at 7,000 transactions/s | Write p99 54.7, 49.3 and 54.1 ms alone; 56.6, 60.9 and 59.1 beside them: 9% more | 20% |
+| A standby at 80 ms over real TCP, at 15,000 transactions/s | **A lag of 16, 19 and 30 s** in three phases of 20 s | 1 s |
+
+The cause of that lag is not shown. The standby receives 1.4 KB for each transaction, so 21 MB/s there and 42 at the peak load. A plain TCP stream over that link carried 31 MB/s, and 195 with a send buffer of 32 MiB.
+So the backlog of the initial bulk load drains slowly, and the script then kept only 256 MiB of log, or 12 s, which may have forced full copies. It now keeps 4 GiB. At 2,500 transactions/s the lag was 0.12 s.
+
 ## Twenty replicas on their own machines
 
 One run of d4fdd253: 5 members, 20 replicas and 20 clients with routers, 8 cores each, on hosts that stole up to 3.5. The on-sale ran in a closed loop with 40,000 connections and 33 reads for a write.
@@ -111,7 +121,7 @@ At 81 ms against 55 that is 0.23 of a member's sessions; a replica had 0.19. So 
 | Routers took slow replicas for failed ones | The failover moves above, without any fault. Each costs a replay. Stolen cores or the two rounds may be the trigger; not shown. |
 | Every replica applies every write | It used 1.6 to 2.7 cores, even for 1,700 statements a second. This bounds the gain, but did not bind here. |
 
-A replica now starts a round at each tick of 5 ms while others are unanswered, by the members' rule. Its gain on a cluster is not measured. The rest of the design is not built:
+A replica now starts a round at each tick of 5 ms while others are unanswered, by the members' rule. Its gain on a cluster is not measured. Two more changes were proposed, and [built in a simpler form](filling-replicas.md):
 
 1. Balance by the part of the latency that a node's own load causes, without the barrier's round, which the node would report. Members then shed reads until their threads answer promptly.
 2. Judge a replica's barrier against those of other replicas, not against the fastest member's.
