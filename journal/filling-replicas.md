@@ -53,7 +53,7 @@ Failover moves a second on uneven hosts. The rows differ in their balancers too,
 The fourth and fifth rows also delay the failover of an ordinary node under load. And the moves are not all wasted: with the fifth, the last column's p99 rose from 322 to 401 ms, since those nodes really are overloaded.
 
 **The sixth row was a regression**, which only a real run showed. A node that is starved of CPU raised its own timeout within half a second, and kept sessions. During the fault, the median 100 ms had a p99 of 321, 146 and 242 ms against 117, 169 and 99.
-After the correction it was about 150 to 190 ms in three faults, against 200 to 370 with the old router in the next run.
+After the correction it was 156, 193 and 141 ms, against 195, 351 and 234 with the old router in the next run.
 
 ## Blips
 
