@@ -233,8 +233,15 @@ public final class LockManager {
                 timeoutNanos);
     }
 
-    /** Returns whether {@code owner} has an implicit or explicit lock. */
-    public boolean holdsAnyLock(LockOwner owner) {
+    /** Returns whether {@code owner} has an implicit or explicit lock, or a request whose grant may precede its cancellation. */
+    public boolean mayHoldAnyLock(LockOwner owner) {
+        if (owner.hasSentCommand) {
+            synchronized (this) {
+                if (owner.pendingCommandCount > 0) {
+                    return true;
+                }
+            }
+        }
         return !implicitLocks.listLocks(owner).isEmpty()
                 || !table.listHeldLocks(owner).isEmpty();
     }

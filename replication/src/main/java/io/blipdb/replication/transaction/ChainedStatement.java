@@ -127,7 +127,7 @@ final class ChainedStatement {
         return hotLocks.isEmpty()
                         || !isChainable()
                         || scansOwnWrites()
-                        || services.locks().holdsAnyLock(owner)
+                        || services.locks().mayHoldAnyLock(owner)
                 ? List.of()
                 : LockSets.coverLocks(hotLocks);
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,17 @@ class ChainedCallTest {
 
         assertThat(awaitErrors(startCalls(buyers))).containsOnly(0);
         assertUnitsAreSoldInOrder(2 * BUYER_COUNT);
+    }
+
+    /** An increment leaves the row's queue once the counter is hot. In a few openings its grant precedes the cancellation. */
+    @RepeatedTest(value = 100, failureThreshold = 1)
+    void callThatHasLeftTheQueueDoesNotWaitInAChainForItsOwnLock() {
+        buyers.forEach(
+                buyer -> cluster.executeStatement(buyer, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"));
+
+        openSale("id = 1", "UPDATE event SET stock = stock + 1 WHERE id = 1");
+
+        assertUnitsAreSoldInOrder(BUYER_COUNT);
     }
 
     @Test
