@@ -103,7 +103,7 @@ The limit now follows the measured CPU time of the compaction threads. Cores in 
 
 On 10 GB, the six minutes after a bulk load cost 62 µs in all against 70 before, of which compaction took 19. With a 4 GiB node and about 1.4 GB for block cache and page cache they cost 68 and 22.
 Both ran on 4 vCPUs, before level 0 was read back. On 15 GB and 8 vCPUs, three minutes of `23f65d6` cost 63 µs, with intervals of 51 to 90: the backlog of a bulk load is not smooth.
-The effect on the latency of SQL clients was not measured.
+The effect on the latency of SQL clients was not measured. Longer runs [needed a larger budget](compaction-backlog.md).
 
 ## Native memory
 

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The disk bandwidth and CPU that compaction may use until the next flush. Both follow the recent write rate, and grow
- * ever faster with the files that wait in level 0, so they settle near the least that keeps up.
+ * ever faster with the backlog, counted in files of level 0, so they settle near the least that keeps up.
  */
 record BackgroundBudget(long bytesPerSecond, double coreCount) {
     static final BackgroundBudget UNLIMITED = new BackgroundBudget(16L << 30, Double.POSITIVE_INFINITY);
@@ -12,8 +12,10 @@ record BackgroundBudget(long bytesPerSecond, double coreCount) {
     /** A backlog is compacted even if almost nothing is written. */
     private static final double MIN_WRITE_BYTES_PER_SECOND = 8e6;
 
-    /** At this write rate, the compactions of the on-sale need about one core. */
-    private static final double WRITE_BYTES_PER_CORE_SECOND = 80e6;
+    private static final double MIN_CORE_COUNT = 0.1;
+
+    /** At this write rate, the compactions of the on-sale need about one core of a saturated machine. */
+    private static final double WRITE_BYTES_PER_CORE_SECOND = 40e6;
 
     /** About twice the write amplification. */
     private static final int WRITE_RATE_FACTOR = 3;
@@ -27,14 +29,14 @@ record BackgroundBudget(long bytesPerSecond, double coreCount) {
     private static final double MIN_ADJUSTMENT = 0.25;
     private static final double MAX_ADJUSTMENT = 1.25;
 
-    static BackgroundBudget of(long flushedBytes, long intervalNanos, int level0FileCount) {
+    static BackgroundBudget of(long flushedBytes, long intervalNanos, int backlogFileCount) {
         double writeRate = 1e9 * flushedBytes / Math.clamp(intervalNanos, 1, MAX_INTERVAL_NANOS);
-        int waitingFileCount = Math.max(0, level0FileCount - RocksSettings.LEVEL0_COMPACTION_FILE_COUNT);
+        int waitingFileCount = Math.max(0, backlogFileCount - RocksSettings.LEVEL0_COMPACTION_FILE_COUNT);
         double growth = Math.pow(2, Math.pow(waitingFileCount / FILES_PER_FIRST_DOUBLING, 3));
-        double demand = growth * Math.max(MIN_WRITE_BYTES_PER_SECOND, writeRate);
+        double bytesPerSecond = growth * WRITE_RATE_FACTOR * Math.max(MIN_WRITE_BYTES_PER_SECOND, writeRate);
         return new BackgroundBudget(
-                (long) Math.min((double) UNLIMITED.bytesPerSecond, WRITE_RATE_FACTOR * demand),
-                demand / WRITE_BYTES_PER_CORE_SECOND);
+                (long) Math.min((double) UNLIMITED.bytesPerSecond, bytesPerSecond),
+                growth * Math.max(MIN_CORE_COUNT, writeRate / WRITE_BYTES_PER_CORE_SECOND));
     }
 
     /** Returns the next limit, given that compaction took {@code usedCoreCount} at {@code limitBytesPerSecond}. */

@@ -28,10 +28,12 @@ final class BackgroundRateLimit implements AutoCloseable {
     private long lastFlushNanos = System.nanoTime();
     private long lastAdjustmentNanos = lastFlushNanos;
     private long lastWrittenBytes;
+    private long baseLevelTargetBytes;
     private boolean timerStarted;
     private volatile int level0FileCount;
 
     Options applyTo(Options options) {
+        baseLevelTargetBytes = options.maxBytesForLevelBase();
         return options.setRateLimiter(limiter);
     }
 
@@ -43,7 +45,9 @@ final class BackgroundRateLimit implements AutoCloseable {
         if (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
             removeLimit();
         } else {
-            setBudget(BackgroundBudget.of(flushedBytes, intervalNanos, level0FileCount));
+            int backlogFileCount =
+                    Math.max(level0FileCount, LevelSizes.measureBacklogFileCount(rocks, baseLevelTargetBytes));
+            setBudget(BackgroundBudget.of(flushedBytes, intervalNanos, backlogFileCount));
         }
     }
 

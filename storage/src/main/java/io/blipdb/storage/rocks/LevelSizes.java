@@ -24,16 +24,35 @@ record LevelSizes(long liveBytes, long level0Bytes, long baseLevelBytes, long ou
                 .filter(RocksCheckpointFormat::isTableFile)
                 .mapToLong(file -> file.toFile().length())
                 .sum();
-        int baseLevel = (int) rocks.getLongProperty("rocksdb.base-level");
         return new LevelSizes(
                 rocks.getLongProperty("rocksdb.live-sst-files-size"),
                 parseSizeBytes(levels.getFirst()),
-                baseLevel > 0 ? parseSizeBytes(levels.get(baseLevel)) : 0,
+                readBaseLevelBytes(rocks, levels),
                 Math.max(0, directoryBytes - rocks.getLongProperty("rocksdb.total-sst-files-size")));
     }
 
     static long measureLevel0Bytes(RocksDB rocks) throws RocksDBException {
         return parseSizeBytes(readLevels(rocks).getFirst());
+    }
+
+    static int measureBacklogFileCount(RocksDB rocks, long targetBytes) throws RocksDBException {
+        List<List<String>> levels = readLevels(rocks);
+        return computeBacklogFileCount(
+                parseSizeBytes(levels.getFirst()), readBaseLevelBytes(rocks, levels), targetBytes);
+    }
+
+    /**
+     * Returns level 0 and the base level's excess over {@code targetBytes}, as a number of files of level 0. RocksDB
+     * prefers compactions of level 0, so a backlog gathers in the base level first, and each of them rewrites it.
+     */
+    static int computeBacklogFileCount(long level0Bytes, long baseLevelBytes, long targetBytes) {
+        double backlogBytes = level0Bytes + Math.max(0, baseLevelBytes - targetBytes);
+        return (int) (RocksSettings.LEVEL0_COMPACTION_FILE_COUNT * backlogBytes / targetBytes);
+    }
+
+    private static long readBaseLevelBytes(RocksDB rocks, List<List<String>> levels) throws RocksDBException {
+        int baseLevel = (int) rocks.getLongProperty("rocksdb.base-level");
+        return baseLevel > 0 ? parseSizeBytes(levels.get(baseLevel)) : 0;
     }
 
     /** Each line has a level, its file count and its size in MiB. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackgroundBudgetTest {
     private static final BackgroundBudget PEAK_BUDGET =
-            BackgroundBudget.of(80_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT);
+            BackgroundBudget.of(40_000_000, SECONDS.toNanos(2), LEVEL0_COMPACTION_FILE_COUNT);
 
     @Test
     void limitConvergesToTheCpuBudgetOrElseToTheBandwidthBudget() {
@@ -31,6 +31,15 @@ class BackgroundBudgetTest {
         assertThat(BackgroundBudget.of(100, DAYS.toNanos(1), LEVEL0_SLOWDOWN_FILE_COUNT)
                         .coreCount())
                 .isGreaterThan(16);
+    }
+
+    @Test
+    void excessOfTheBaseLevelCountsAsBacklog() {
+        assertThat(computeBacklogFileCount(2048, 0)).isEqualTo(LEVEL0_COMPACTION_FILE_COUNT);
+        assertThat(computeBacklogFileCount(2048, 2048)).isEqualTo(LEVEL0_COMPACTION_FILE_COUNT);
+        // A compaction of level 0 moves its bytes to the base level, which does not reduce the backlog.
+        assertThat(computeBacklogFileCount(0, 4096)).isEqualTo(LEVEL0_COMPACTION_FILE_COUNT);
+        assertThat(computeBacklogFileCount(2048, 5120)).isEqualTo(LEVEL0_SLOWDOWN_FILE_COUNT);
     }
 
     @Test
@@ -53,6 +62,11 @@ class BackgroundBudgetTest {
         assertThat(meter.pollCpuNanos()).isZero();
         assertThat(new CompactionCpuMeter(tasks.resolve("absent")).pollCpuNanos())
                 .isZero();
+    }
+
+    /** The base level's target is 2 GiB. */
+    private static int computeBacklogFileCount(long level0Mib, long baseLevelMib) {
+        return LevelSizes.computeBacklogFileCount(level0Mib << 20, baseLevelMib << 20, 2L << 30);
     }
 
     private static long simulateAdjustments(long initialLimit, double bytesPerCoreSecond) {
