@@ -188,3 +188,9 @@ The machine with the slowest processor fell behind in compaction, and served alm
 
 The cold cluster had nine elections in the first 25 s of loading its history at 90 MB/s, and one in the ten minutes. On one machine such a load had one election in five runs, too few to find the cause.
 **Question for three such machines and a client:** what stalls a cold sequencer's group thread for 100 to 300 ms?
+
+They showed [heap growth](cold-nodes.md).
+
+## Question for the last run
+
+What are the release's figures on five machines: its capacity in three runs, directly and with a zone down, and the blip p99 of every fault that leaves a quorum? One machine gives five nodes only half of their cores.
