@@ -290,31 +290,37 @@ wiped and rolled-back volumes; and power loss of a minority or of all. They hit 
 
 ## Results
 
-Each run was made once.
+Each run was made once. The second had half the length, and shared its cores with builds and tests. It ran `5842eb69` with the fix of the deadlock below.
+**Neither ran the final code**, nor the fix of a [hang of chained calls](bugs/call-waits-in-chain-for-own-lock.md) that a test showed meanwhile.
 
-| | `da9608ad`, seed 4001 | SECOND_RUN |
+| | `da9608ad`, seed 4001 | Second run, seed 4002 |
 |---|--:|--:|
-| Minutes under faults | 30.6 | |
-| Faults; power losses among them; of all members | 154; 15; 3 | |
-| Recorded operations; commits with a ledger row | 575,201; 307,516 | |
-| Calls; chained writesets, at least | 75,663; 44,843 | |
-| Pipelined batches; schema changes; requests for a full copy | 24,329; 748; 8 | |
-| On-sale: capacity and offered rate in tx/s; commits under faults | 897, 717; 438,224 | |
-| **Lost or repeated commits, and wrong answers** | **0** | |
-| Deadlocks between a parent's deletion and a child's insert | 72 | |
+| Minutes under faults | 30.6 | 16.1 |
+| Faults; power losses among them; of all members | 154; 15; 3 | 57; 13; 3 |
+| Recorded operations; commits with a ledger row | 575,201; 307,516 | 170,454; 85,798 |
+| Calls; chained writesets, at least | 75,663; 44,843 | 17,356; 9,425 |
+| Pipelined batches; schema changes; requests for a full copy | 24,329; 748; 8 | 6,042; 306; 2 |
+| On-sale: capacity and offered rate in tx/s; commits under faults | 897, 717; 438,224 | 173, 139; 47,841 |
+| **Lost or repeated commits, and wrong answers** | **0** | **0** |
+| Deadlocks between a parent's deletion and a child's insert | 64 | 0 |
+| Requests that waited for over 10 s outside of faults, apart from DDL and table locks | 1 | 12 |
 
 During a minority's fault no other endpoint went without a commit for more than 1.2 s. These were all other findings of the first run:
 
 | Finding | Count | Explanation |
 |---|--:|---|
-| 1213 for a lock cycle in a transaction with one insert of a child, or one deletion of its parent | 72 | **A bug**, [fixed](bugs/parent-deletion-deadlocks-with-child-insert.md) |
-| `LOCK TABLES` took up to 30 s with `lock_wait_timeout` at 1 s, and others got 1205 behind it | 8 | It awaits the [lease of a rebooted member's predecessor](bugs/second-process-ends-revoke-early.md), and further faults prolonged that. Only the protocol's page said so; those for users now do. |
+| 1213 for a lock cycle in a transaction with one insert of a child, or one deletion of its parent | 64 | **A bug**, [fixed](bugs/parent-deletion-deadlocks-with-child-insert.md) |
+| The same error after the insert had been answered, while a concurrent deletion of its parent committed | 8 | The insert's [weak lock](../docs/locks.md#weak-locks) did not exclude yet, so it could not commit. The second run had 5. Why the message names a cycle was not traced. |
+| `LOCK TABLES` took up to 30 s with `lock_wait_timeout` at 1 s, and others got 1205 behind it | 8 in the first segment | It awaits the [lease of a rebooted member's predecessor](bugs/second-process-ends-revoke-early.md), and further faults prolonged that. Only the protocol's page said so; those for users now do. |
 | A routed session in DDL, `LOCK TABLES`, `GET_LOCK`, `RELEASE_LOCK` or a call with two commits lost its node, and was closed or got 1047 | 13 | The open `pinned_session_is_closed` |
 | A routed read-only transaction, and a payment whose plain read had changed, got 1213 in a crash | 2 | Their replay differs, as documented |
 | An effect under a lock was repeated, and at most one of its transactions committed | 15 | That payment, and holders whose own node or router, or the quorum, had failed. None was in a blip. |
 
 **The on-sale did not keep up with 80% in two of three parts.** Restarted nodes take CPU from the same six cores, and one part had 14 s without a quorum and a power loss of all nodes. Those committed 519 and 426 tx/s, with a backlog of up to 87 s,
 so they tested an overload. Its 188,035 failed requests, which include those still queued at the end, were in the two parts that stopped a router. The part without that had none. Its own verification found no wrong answer.
+
+**The second run's 12 long waits** were sales of one hot row that took 10.0 to 10.9 s and committed, while a single insert took 0.3 to 0.5 s. Seven were the first calls on the cold cluster. The other five queued behind about 20 calls,
+which ended at two a second during a copy of the ledger. So they did not hang, but shared no rounds either; why they were not chained is not known. Its other errors were of the kinds above, and its longest gap between commits was 2.1 s.
 
 ## Gaps
 
@@ -327,4 +333,5 @@ so they tested an overload. Its 188,035 failed requests, which include those sti
 
 - The checker took only `GET_LOCK` for a statement that pins a session, and reported two closes in `RELEASE_LOCK`. The manual lists both as irreversible.
 - It first accepted every 1213 of the foreign key workloads, so the first segment looked clean. Reading the accepted errors by statement showed the deadlock, and a list of long waits showed those of `LOCK TABLES`. Both have rules now, except the wait of `LOCK TABLES` itself.
-- One login was reported as a hang of 75 s. It began 7 ms after its node's power loss had started, and the client turned TCP keepalives on only after the handshake.
+- The rule for that deadlock first also reported the inserts that had lost their parent.
+- The first run's one long wait was a login of 75 s. It began 7 ms after its node's power loss had started, and the client turned TCP keepalives on only after the handshake.

@@ -1,6 +1,6 @@
 # The deletion of a parent deadlocked with the insert of a child
 
-**Found by** the [history check of release 0.4.0](../independent-check.md#the-history-check-of-release-040): 26 of 8,906 transactions that inserted a child or deleted its parent got 1213 for a lock cycle,
+**Found by** the [history check of release 0.4.0](../independent-check.md#the-history-check-of-release-040): 25 of 8,906 transactions that inserted a child or deleted its parent got 1213 for a lock cycle,
 although each had one such statement. An [earlier test](../independent-test-of-histories.md) had seen it 19 times, without a cause.
 
 **Cause.** A request locks in key order, and a key starts with its keyspace id. An insert takes its reference lock on the parent first. The two orders agree only while the parent's table has the lower id.
