@@ -35,7 +35,7 @@ fractional digits, and one in deleting a row that references itself.
 
 ## Independent review
 
-Somebody who wrote neither the SQL layer nor the test judged each relaxation.
+An independent review judged each relaxation.
 
 | Relaxation | Judgement |
 |---|---|

@@ -57,7 +57,7 @@ After that fix and the changes reviewed below, each of these ran once, on its ow
 
 ## Review of the changes from `c5969ab` to `a19523d`
 
-Someone who wrote none of them read the changes to loss repair, ordering, locks, barriers, plan reuse, buffers, storage, full copies,
+An independent review read the changes to loss repair, ordering, locks, barriers, plan reuse, buffers, storage, full copies,
 accounts, temporary tables and spilling.
 
 **One bug corrupted data** (`9aaac13`). Writers found pending schema changes by table name, and a temporary table can share its name

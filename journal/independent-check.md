@@ -5,7 +5,7 @@
 The server gained writes without a read barrier, a barrier over the lowest quorum, update locks, more deltas, derived counts, loose and
 skip scans, and a range-certified backfill. Each can break one of the eleven [promises](../docs/guarantees.md) or the isolation table.
 The [history check](history-checker.md) reached only some: its counted ranges had at most 10 rows, and counts are derived above 32.
-Someone who wrote none of these changes extended the check and ran it.
+An independent review extended the check and ran it.
 
 ## Additions
 
@@ -85,7 +85,7 @@ All changes to existing tests up to `b28dc9c6` were read. Those not listed only 
 
 # Checking the changes since `c513ed0`
 
-Recovery, locks, replay, ids, collations and the router changed. Someone who wrote none of them checked the promises from outside. Everything ran
+Recovery, locks, replay, ids, collations and the router changed. An independent review checked the promises from outside. Everything ran
 on one 32-core machine with a load average of 85 to 200, so nodes also stalled at random, and **no latency here means anything**. Each run was made once.
 
 ## Promises
@@ -157,7 +157,7 @@ Changes up to `796e3a6c` were read. Those not listed only add cases or follow an
 # An hour on separate machines
 
 Since `e44d2d8e` the lock table, the transaction state, the write buffer, the certification window, large writesets, the statement path, failure
-detection and routed logins were rewritten. Someone who wrote none of them checked the promises with clients and a checker that share no code with the repository.
+detection and routed logins were rewritten. An independent review checked the promises with clients and a checker that share no code with the repository.
 
 ## Method
 
@@ -233,7 +233,7 @@ Changes from `796e3a6c` to `67f0cc9d` were read. Those not listed only add cases
 
 # The last history check of release 0.3.0
 
-Someone who wrote none of the fixes ran `ca28cff0` with five nodes, two routers and 40 direct and routed clients, on eight cores of a machine with a load average of 45 to 160.
+An independent review ran `ca28cff0` with five nodes, two routers and 40 direct and routed clients, on eight cores of a machine with a load average of 45 to 160.
 The scripts are not in the repository. Random transactions were executed again in SQLite in the order of the binary log, beside payments, queues, counters, named and table locks, DDL and `KILL`.
 The 36 kinds of fault were pauses, cuts, packet loss, disk stalls, kills, restarts, wiped, rolled-back and failing disks, and power loss of one, two or all nodes. Each run was made once.
 
@@ -259,7 +259,7 @@ It does not decide whether such a 1213 was needed, or whether `SKIP LOCKED` and 
 
 # The history check of release 0.4.0
 
-Someone who wrote none of the code listed what the brief and the manual promise, recorded each request and response of 64 clients under faults, and checked the record. The scripts are not in the repository, and share no code with it.
+An independent review listed what the requirements and the manual promise, recorded each request and response of 64 clients under faults, and checked the record. The scripts are not in the repository, and share no code with it.
 
 ## Method
 

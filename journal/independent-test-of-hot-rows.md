@@ -1,6 +1,6 @@
 # Independent test of hot rows
 
-Someone who wrote none of it tested [shared scans](shared-scans.md) and [tentative locks](hot-rows.md) on the simulated three-node cluster. Nothing ran on real processes or against MySQL.
+An independent review tested [shared scans](shared-scans.md) and [tentative locks](hot-rows.md) on the simulated three-node cluster. Nothing ran on real processes or against MySQL.
 No test found a lost update, an oversold counter or a wrong row.
 
 ## Defects

@@ -7,7 +7,7 @@ key changes that wait for row locks; gaps at `READ COMMITTED`; weak locks; error
 
 ## Method
 
-Someone who wrote none of the changes read the changelog and the differences of the manual's pages since 6f7dd3b3 beside that commit's list of promises, whose names the tables use. The code was read for each restored promise, and for C4, X3 and T13.
+An independent review read the changelog and the differences of the manual's pages since 6f7dd3b3 beside that commit's list of promises, whose names the tables use. The code was read for each restored promise, and for C4, X3 and T13.
 The three restored ones also ran on three nodes behind a router. For the others this is a comparison of texts: the [history check](independent-test-of-histories.md) tests behavior. A promise without a row is unchanged or stronger.
 
 ## Weakened, and restored
