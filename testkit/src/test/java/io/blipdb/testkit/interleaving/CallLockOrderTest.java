@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -85,6 +86,44 @@ class CallLockOrderTest {
             case 2 -> "BEGIN; " + formatChange("1") + formatChange("2") + "COMMIT";
             default -> "BEGIN; " + formatChange("2") + formatChange("1") + "COMMIT";
         });
+    }
+
+    @Test
+    @ExpectedFailure(issue = "calls_of_counters_deadlock_each_other", message = "deadlocks")
+    void callsThatIncrementCountersInOppositeOrdersHaveNoDeadlockAtRepeatableRead() {
+        cluster.executeScript(administrator, """
+                SET GLOBAL transaction_isolation = 'REPEATABLE-READ';
+                CREATE TABLE d.entries (id INT AUTO_INCREMENT PRIMARY KEY, account INT, FOREIGN KEY (account) REFERENCES d.accounts (id))""");
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE d.add_entries(source INT, target INT) BEGIN START TRANSACTION;
+                UPDATE d.accounts SET changes = changes + 1 WHERE id = source;
+                UPDATE d.accounts SET changes = changes + 1 WHERE id = target;
+                INSERT INTO d.entries (account) VALUES (source), (target); COMMIT; END""");
+
+        runClients(false, index -> index % 2 == 0 ? "CALL d.add_entries(1, 2)" : "CALL d.add_entries(2, 1)");
+
+        assertChangeCounts(2);
+        assertThat(countDeadlocks()).as("deadlocks").isZero();
+    }
+
+    /** A repeated call queues last for its first row, and then closes a cycle with a transaction that has its second. */
+    @Test
+    @ExpectedFailure(issue = "deadlocking_transactions_starve_call", message = "retries")
+    void callLosesAtMostTwoDeadlocksToTransactionsInOppositeOrders() {
+        int callCount = 4;
+        List<CompletableFuture<Void>> clients = startClients(true, index -> {
+            String body = formatChange(Integer.toString(1 + index % 2)) + formatChange(Integer.toString(2 - index % 2));
+            return ("BEGIN; " + body + "COMMIT; ").repeat(3) + "DO 0";
+        });
+        cluster.runUntil(() -> false, Duration.ofMillis(50));
+
+        cluster.executeScript(administrator, "CALL d.transfer(2, 1); ".repeat(callCount) + "DO 0");
+
+        clients.forEach(cluster::awaitResult);
+        Response retries = cluster.executeStatement(
+                administrator,
+                "SELECT variable_value FROM performance_schema.global_status WHERE variable_name = 'blipdb_autocommit_retries'");
+        assertThat(Long.parseLong(retries.listKeys().getFirst())).as("retries").isLessThanOrEqualTo(2L * callCount);
     }
 
     private static String formatChange(String id) {
