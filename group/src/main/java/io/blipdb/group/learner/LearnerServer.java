@@ -109,7 +109,7 @@ public final class LearnerServer {
         peer.recordReport(report, echoNanos);
         if (report.equals(peer.findCurrentReport())) {
             peer.setLink(link);
-            updateFeed(link, report.subscription());
+            updateFeed(link, report.subscription(), context.clock().getNowNanos() - echoNanos);
         }
         link.sendFrame(context.messenger().encodeMessage(createDigest(report)));
     }
@@ -150,14 +150,14 @@ public final class LearnerServer {
                 : null;
     }
 
-    private void updateFeed(Downlink link, Subscription subscription) {
+    private void updateFeed(Downlink link, Subscription subscription, long roundTripNanos) {
         int learnerId = link.getIdentity().id();
         LogFeed feed = feedsByLearnerId.get(learnerId);
         if (subscription.sourceId() != context.config().localId()
                 || !host.getMembership().roster().isRegistered(link.getIdentity())) {
             feedsByLearnerId.remove(learnerId);
         } else if (feed != null && feed.isContinuedBy(link, subscription)) {
-            feed.recordReceipt(subscription.lastSeqno());
+            feed.recordReceipt(subscription.lastSeqno(), roundTripNanos);
         } else {
             feedsByLearnerId.put(learnerId, new LogFeed(context, frames, link, subscription));
         }

@@ -29,7 +29,7 @@ final class LogFeed {
     private long sentSeqno;
     private long sentBytes;
     private long windowBytes = 4 * MIN_WINDOW_BYTES;
-    private long lowestLatencyNanos = Long.MAX_VALUE;
+    private long lowestRoundTripNanos = Long.MAX_VALUE;
     private boolean isReading;
 
     LogFeed(NodeContext context, EntryFrames frames, Downlink link, Subscription subscription) {
@@ -49,16 +49,21 @@ final class LogFeed {
         return new Subscription(subscription.sourceId(), subscription.attempt(), sentSeqno);
     }
 
-    void recordReceipt(long seqno) {
+    /**
+     * Advances and resizes the window for a report that echoes a digest from {@code roundTripNanos} ago. The frames' own
+     * latencies cannot show the link's: the learner may have had their entries from an earlier source.
+     */
+    void recordReceipt(long seqno, long roundTripNanos) {
+        // A delay that the smallest window does not remove belongs to the link, whose route may have changed.
+        lowestRoundTripNanos = windowBytes == MIN_WINDOW_BYTES ? roundTripNanos : Math.min(lowestRoundTripNanos, roundTripNanos);
         // An earlier source may have delivered entries that the local log discards before they are sent.
         sentSeqno = Math.max(sentSeqno, seqno);
         while (!sentFrames.isEmpty() && sentFrames.getFirst().lastSeqno() <= seqno) {
             SentFrame frame = sentFrames.removeFirst();
             sentBytes -= frame.sizeBytes();
             long latencyNanos = context.clock().getNowNanos() - frame.sentNanos();
-            lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
             boolean isQueueing =
-                    latencyNanos - lowestLatencyNanos > context.timeouts().handoverNanos() / 2;
+                    latencyNanos - lowestRoundTripNanos > context.timeouts().handoverNanos() / 2;
             windowBytes = Math.clamp(
                     windowBytes + (isQueueing ? -frame.sizeBytes() : frame.sizeBytes()) / 2,
                     MIN_WINDOW_BYTES,

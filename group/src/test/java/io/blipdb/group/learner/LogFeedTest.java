@@ -25,7 +25,7 @@ class LogFeedTest implements Downlink {
         member.appendEntries(20);
         member.replica.commitThrough(startSeqno + 20);
 
-        feed.recordReceipt(startSeqno + 15);
+        feed.recordReceipt(startSeqno + 15, 0);
         feed.sendEntries();
 
         assertThat(firstSeqnos).containsExactly(startSeqno + 16);
