@@ -73,7 +73,7 @@ Three members shared two to four cores of a busy machine, so these show only tha
 | Lag of a standby behind a proxy that adds 80 ms, at 1,000 transactions/s | Median 106 ms, at most 116 ms |
 | The same during bulk inserts of 44 and 57 MB/s, for 4 s each | At most 125 ms |
 
-The proxy ends each TCP connection, so it does not show the limit of the send buffer. With Linux's default of 4 MB that is at most 50 MB/s at 80 ms; raise `net.ipv4.tcp_wmem` and `tcp_rmem` for more.
+The proxy ends each TCP connection, so it does not show the limit of the send buffer. With Linux's default of 4 MB that is at most 50 MB/s at 80 ms for one connection.
 
 One run each of `scripts/measure-replicas` at 04ee00ff, on a quiet 32-core machine:
 
@@ -82,7 +82,7 @@ One run each of `scripts/measure-replicas` at 04ee00ff, on a quiet 32-core machi
 | 200 reports in their own pool, at 7,000 transactions/s | Write p99 54.7, 49.3 and 54.1 ms alone; 56.6, 60.9 and 59.1 beside them: 9% more | 20% |
 | A standby at 80 ms over real TCP, at 15,000 transactions/s | **A lag of 16, 19 and 30 s** in three phases of 20 s | 1 s |
 
-The cause of that lag is not shown. The standby receives 1.4 KB for each transaction, so 21 MB/s there and 42 at the peak load. A plain TCP stream over that link carried 31 MB/s, and 195 with a send buffer of 32 MiB.
+The cause was [the feed's window](distant-standby.md); the rest of this paragraph was the first guess. The standby receives 1.4 KB for each transaction, so 21 MB/s there and 42 at the peak load. A plain TCP stream over that link carried 31 MB/s, and 195 with a send buffer of 32 MiB.
 So the backlog of the initial bulk load drains slowly, and the script then kept only 256 MiB of log, or 12 s, which may have forced full copies. It now keeps 4 GiB. At 2,500 transactions/s the lag was 0.12 s.
 
 ## Twenty replicas on their own machines

@@ -139,7 +139,7 @@ final class LogSubscriber implements LogSources {
     private @Nullable Source findSource(@Nullable Source upstream) {
         if (upstream != null
                 && upstream.canContinue(getLastSeqno())
-                && (upstream.status.isFit() || upstream.hasEntryAfter(getLastSeqno()))) {
+                && (upstream.wasFitWithin(sources.getSwitchDelayNanos()) || upstream.hasEntryAfter(getLastSeqno()))) {
             return upstream;
         }
         return sources.getAll().stream()

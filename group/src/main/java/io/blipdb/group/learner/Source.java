@@ -32,6 +32,8 @@ final class Source {
 
     private long echoNanos = ProtocolClock.NEVER;
 
+    private long fitNanos = ProtocolClock.NEVER;
+
     Source(Member node, ProtocolClock clock, Timeouts timeouts) {
         this.node = node;
         this.clock = clock;
@@ -44,6 +46,11 @@ final class Source {
 
     boolean isInContact() {
         return !clock.hasElapsed(heardNanos, timeouts.contactNanos());
+    }
+
+    /** Returns whether it is fit, or said so less than {@code durationNanos} ago. */
+    boolean wasFitWithin(long durationNanos) {
+        return status.isFit() || !clock.hasElapsed(fitNanos, durationNanos);
     }
 
     /** Returns whether it can continue a log that ends at {@code seqno}, now or after the next commit. */
@@ -65,6 +72,7 @@ final class Source {
         heardNanos = clock.getNowNanos();
         timestamp = digest.timestamp();
         status = digest.source();
+        fitNanos = status.isFit() ? heardNanos : fitNanos;
         refusal = null;
         if (status.isPrimary()) {
             quorumContactNanos = heardNanos - Math.min(status.quorumAgeNanos(), timeouts.evictionNanos());

@@ -1,5 +1,7 @@
 package io.blipdb.group.learner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.group.Learner;
 import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
@@ -18,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a learner dials: every member, and the other learners while no member's log can continue its own. */
 final class Sources {
+    /** Each carries about 30 MB/s at a round trip of 80 ms, and the peak load needs 42. */
+    private static final int STANDBY_STRIPE_COUNT = 4;
+
     private final NodeContext context;
     private final LearnerLinks links;
+    private final boolean isLocalStandby;
     private final Map<Integer, Source> sourcesById = new TreeMap<>();
     /** A learner that is far behind has an outdated membership in its log, so the members send theirs. */
     private Membership receivedMembership;
@@ -32,6 +38,8 @@ final class Sources {
         this.context = context;
         this.links = links;
         this.receivedMembership = context.replica().getMembership();
+        this.isLocalStandby = requireNonNull(context.config().learner()).hasRole(LearnerRole.STANDBY);
+        links.setStripeCount(isLocalStandby ? STANDBY_STRIPE_COUNT : 1);
     }
 
     Collection<Source> getAll() {
@@ -89,6 +97,14 @@ final class Sources {
                     sourcesById.computeIfAbsent(node.id(), _ -> new Source(node, context.clock(), context.timeouts())));
             links.setSources(dialed.stream().map(PeerAddress::of).toList());
         }
+    }
+
+    /**
+     * Returns for how long a source may be silent or unfit before another replaces it. No client waits for a standby, whose
+     * digests TCP holds back for whole round trips, and for which each change costs a slow start.
+     */
+    long getSwitchDelayNanos() {
+        return isLocalStandby ? context.timeouts().contactNanos() / 2 : 0;
     }
 
     boolean isStandby(int nodeId) {

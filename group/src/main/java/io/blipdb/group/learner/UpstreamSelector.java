@@ -104,7 +104,7 @@ final class UpstreamSelector {
             return leadNanos > 0;
         }
         return candidate.status.isPrimary()
-                && (!current.status.isPrimary() || (candidate.status.isFit() && !current.status.isFit()));
+                && (!current.status.isPrimary() || (candidate.status.isFit() && !current.wasFitWithin(sources.getSwitchDelayNanos())));
     }
 
     private boolean isAssigned(Source source, int learnerId) {
@@ -124,6 +124,6 @@ final class UpstreamSelector {
     }
 
     private long getToleranceNanos() {
-        return TOLERATED_HEARTBEAT_COUNT * context.timeouts().heartbeatNanos();
+        return Math.max(TOLERATED_HEARTBEAT_COUNT * context.timeouts().heartbeatNanos(), sources.getSwitchDelayNanos());
     }
 }

@@ -23,6 +23,9 @@ public interface LearnerLinks {
         }
     };
 
+    /** Sets how many TCP connections share the frames of each source, before the first {@link #setSources}. */
+    default void setStripeCount(int count) {}
+
     /** Sets the nodes to stay connected to. */
     void setSources(List<PeerAddress> sources);
 

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Either end of a connection that a learner has dialed: length-prefixed frames, written once for each flush. */
-final class LearnerConnection extends ByteToMessageDecoder {
+final class LearnerConnection extends ByteToMessageDecoder implements StripedConnection.Stripe {
     /** A learner reports several times a second, and each report is answered. */
     private static final int SILENCE_TIMEOUT_SECONDS = 15;
 
@@ -44,30 +44,39 @@ final class LearnerConnection extends ByteToMessageDecoder {
         this.warnings = warnings;
     }
 
-    boolean isOpen() {
+    @Override
+    public boolean isOpen() {
         return channel.isOpen();
     }
 
-    boolean isWritable() {
+    @Override
+    public boolean isWritable() {
         return channel.isActive()
                 && channel.isWritable()
                 && (buffer == null || buffer.readableBytes() < Connection.WRITABLE_LIMIT_BYTES);
     }
 
-    /** Returns whether any bytes have arrived since the last call. */
-    boolean pollReceipt() {
+    @Override
+    public boolean pollReceipt() {
         boolean result = hasReceived;
         hasReceived = false;
         return result;
     }
 
-    void sendFrame(byte[] frame) {
-        if (channel.isActive() && channel.bytesBeforeWritable() <= QUEUE_LIMIT_BYTES) {
-            if (buffer == null) {
-                buffer = channel.alloc().directBuffer(Math.max(MIN_BUFFER_BYTES, Integer.BYTES + frame.length));
-            }
-            buffer.writeInt(frame.length).writeBytes(frame);
+    void setReceiver(Consumer<ByteBuffer> nextReceiver) {
+        receiver = nextReceiver;
+    }
+
+    @Override
+    public boolean sendFrame(byte[] frame) {
+        if (!channel.isActive() || channel.bytesBeforeWritable() > QUEUE_LIMIT_BYTES) {
+            return false;
         }
+        if (buffer == null) {
+            buffer = channel.alloc().directBuffer(Math.max(MIN_BUFFER_BYTES, Integer.BYTES + frame.length));
+        }
+        buffer.writeInt(frame.length).writeBytes(frame);
+        return true;
     }
 
     /** Writes the queued frames to the socket, and returns whether that made a full connection writable. */
@@ -82,7 +91,8 @@ final class LearnerConnection extends ByteToMessageDecoder {
         return !wasWritable && isWritable();
     }
 
-    void close() {
+    @Override
+    public void close() {
         Channels.abortChannel(channel);
     }
 

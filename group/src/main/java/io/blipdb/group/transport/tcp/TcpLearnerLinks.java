@@ -6,6 +6,7 @@ import io.blipdb.group.LearnerIdentity;
 import io.blipdb.group.transport.LearnerLinks;
 import io.blipdb.group.transport.LearnerLinks.Downlink;
 import io.blipdb.group.transport.PeerAddress;
+import io.blipdb.group.transport.tcp.StripedConnection.Header;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +34,12 @@ public final class TcpLearnerLinks implements LearnerLinks {
     private final ThrottledWarnings warnings = new ThrottledWarnings();
     private final Map<Integer, Source> sourcesById = new HashMap<>();
     private final List<LearnerConnection> connections = new ArrayList<>();
+    private final Map<AcceptedKey, AcceptedLink> acceptedLinks = new HashMap<>();
     private final PeerTls tls;
     private final Bootstrap bootstrap;
     private final TransferLinks transferLinks;
     private final Listener listener;
+    private int stripeCount = 1;
 
     public TcpLearnerLinks(
             PeerTls tls,
@@ -50,6 +54,11 @@ public final class TcpLearnerLinks implements LearnerLinks {
         });
         this.transferLinks = transferLinks;
         this.listener = listener;
+    }
+
+    @Override
+    public void setStripeCount(int count) {
+        stripeCount = count;
     }
 
     @Override
@@ -82,7 +91,9 @@ public final class TcpLearnerLinks implements LearnerLinks {
 
     /** Redials silent connections. Call it every 5 ms. */
     public void onTick(long nowNanos) {
-        connections.removeIf(connection -> !connection.isOpen());
+        if (connections.removeIf(connection -> !connection.isOpen())) {
+            acceptedLinks.values().removeIf(link -> link.connection.closeIfBroken());
+        }
         sourcesById.values().forEach(source -> source.dialIfSilent(nowNanos));
     }
 
@@ -102,9 +113,14 @@ public final class TcpLearnerLinks implements LearnerLinks {
                 throw new ProtocolException("the certificate for " + subject + " is no replica's or standby's");
             }
             connections.add(connection);
-            Downlink link = new AcceptedLink(identity, connection);
-            return frame -> listener.onLearnerFrame(link, frame);
+            return frame -> acceptStripe(identity, Header.decode(frame), connection);
         });
+    }
+
+    private void acceptStripe(LearnerIdentity identity, Header header, LearnerConnection stripe) {
+        AcceptedLink link = acceptedLinks.computeIfAbsent(
+                new AcceptedKey(identity, header.connectionId()), _ -> new AcceptedLink(identity, header.stripeCount()));
+        stripe.setReceiver(link.connection.addStripe(header, stripe));
     }
 
     private void startTls(Channel channel, SslContext context, LearnerConnection.Authenticator authenticator) {
@@ -113,7 +129,22 @@ public final class TcpLearnerLinks implements LearnerLinks {
                         context, () -> new LearnerConnection(channel, authenticator, warnings)));
     }
 
-    private record AcceptedLink(LearnerIdentity getIdentity, LearnerConnection connection) implements Downlink {
+    private record AcceptedKey(LearnerIdentity identity, long connectionId) {}
+
+    private final class AcceptedLink implements Downlink {
+        private final LearnerIdentity identity;
+        private final StripedConnection connection;
+
+        AcceptedLink(LearnerIdentity identity, int count) {
+            this.identity = identity;
+            this.connection = new StripedConnection(count, frame -> listener.onLearnerFrame(this, frame));
+        }
+
+        @Override
+        public LearnerIdentity getIdentity() {
+            return identity;
+        }
+
         @Override
         public void sendFrame(byte[] frame) {
             connection.sendFrame(frame);
@@ -129,8 +160,8 @@ public final class TcpLearnerLinks implements LearnerLinks {
     private final class Source {
         private final PeerAddress address;
         private final HostResolver resolver = new HostResolver(Thread::startVirtualThread, warnings);
-        private @Nullable LearnerConnection connection;
-        private @Nullable Channel attempt;
+        private final List<Channel> attemptChannels = new ArrayList<>();
+        private @Nullable StripedConnection connection;
         private long lastDialNanos = System.nanoTime() - DIAL_INTERVAL_NANOS;
         private int silentTickCount;
 
@@ -140,23 +171,20 @@ public final class TcpLearnerLinks implements LearnerLinks {
 
         void dialIfSilent(long nowNanos) {
             silentTickCount = connection != null && connection.pollReceipt() ? 0 : silentTickCount + 1;
-            if ((connection != null && connection.isOpen() && silentTickCount < REDIAL_TICK_COUNT)
-                    || (attempt != null && attempt.isOpen())
+            if ((connection != null && !connection.closeIfBroken() && silentTickCount < REDIAL_TICK_COUNT)
+                    || (!attemptChannels.isEmpty() && attemptChannels.stream().allMatch(Channel::isOpen))
                     || nowNanos - lastDialNanos < DIAL_INTERVAL_NANOS) {
                 return;
             }
             lastDialNanos = nowNanos;
+            abortAttempt();
             InetAddress host = resolver.refreshAddress(address.host());
             if (host != null) {
-                ChannelFuture connecting = bootstrap.connect(host, address.port());
-                Channel channel = connecting.channel();
-                attempt = channel;
-                connecting.addListener(result -> {
-                    if (result.isSuccess()) {
-                        channel.write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.LEARNER_MARKER}));
-                        startTls(channel, tls.clientContext(), this::adoptConnection);
-                    }
-                });
+                var dialed = new StripedConnection(stripeCount, frame -> listener.onSourceFrame(address.memberId(), frame));
+                long connectionId = ThreadLocalRandom.current().nextLong();
+                for (int index = 0; index < stripeCount; index++) {
+                    dialStripe(host, dialed, new Header(connectionId, index, stripeCount));
+                }
             }
         }
 
@@ -164,22 +192,41 @@ public final class TcpLearnerLinks implements LearnerLinks {
             if (connection != null) {
                 connection.close();
             }
-            if (attempt != null) {
-                Channels.abortChannel(attempt);
-            }
+            abortAttempt();
         }
 
-        private Consumer<ByteBuffer> adoptConnection(LearnerConnection dialed, String subject)
+        private void abortAttempt() {
+            attemptChannels.forEach(Channels::abortChannel);
+            attemptChannels.clear();
+        }
+
+        private void dialStripe(InetAddress host, StripedConnection dialed, Header header) {
+            ChannelFuture connecting = bootstrap.connect(host, address.port());
+            Channel channel = connecting.channel();
+            attemptChannels.add(channel);
+            connecting.addListener(result -> {
+                if (result.isSuccess()) {
+                    channel.write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.LEARNER_MARKER}));
+                    startTls(channel, tls.clientContext(), (stripe, subject) -> adoptStripe(dialed, header, stripe, subject));
+                }
+            });
+        }
+
+        private Consumer<ByteBuffer> adoptStripe(StripedConnection dialed, Header header, LearnerConnection stripe, String subject)
                 throws ProtocolException {
             if (!address.matchesSubject(subject)) {
                 throw new ProtocolException("expected " + address.name() + ", but the certificate is for " + subject);
             }
-            attempt = null;
-            close();
-            connection = dialed;
-            silentTickCount = 0;
-            connections.add(dialed);
-            return frame -> listener.onSourceFrame(address.memberId(), frame);
+            connections.add(stripe);
+            stripe.sendFrame(header.encode());
+            Consumer<ByteBuffer> receiver = dialed.addStripe(header, stripe);
+            if (dialed.isComplete() && dialed.isOpen()) {
+                attemptChannels.clear();
+                close();
+                connection = dialed;
+                silentTickCount = 0;
+            }
+            return receiver;
         }
     }
 }
