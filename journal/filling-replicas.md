@@ -72,3 +72,4 @@ The model's blips did not change beyond their noise either. The [earlier finding
 
 Real machines still made 500 to 1,100 failover moves a second with 20 replicas, on 04ee00ff, and the correction gives some of that gain back. At saturation the moves are sudden waits on all nodes alike:
 before these changes each channel exceeded three times its mean once in 50 s. A router cannot tell those from the start of a fault, and a longer timeout would delay both.
+This is the known issue `uneven_hosts_cause_failover_moves`.

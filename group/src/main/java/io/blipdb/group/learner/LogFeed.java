@@ -55,7 +55,8 @@ final class LogFeed {
      */
     void recordReceipt(long seqno, long roundTripNanos) {
         // A delay that the smallest window does not remove belongs to the link, whose route may have changed.
-        lowestRoundTripNanos = windowBytes == MIN_WINDOW_BYTES ? roundTripNanos : Math.min(lowestRoundTripNanos, roundTripNanos);
+        lowestRoundTripNanos =
+                windowBytes == MIN_WINDOW_BYTES ? roundTripNanos : Math.min(lowestRoundTripNanos, roundTripNanos);
         // An earlier source may have delivered entries that the local log discards before they are sent.
         sentSeqno = Math.max(sentSeqno, seqno);
         while (!sentFrames.isEmpty() && sentFrames.getFirst().lastSeqno() <= seqno) {

@@ -104,7 +104,8 @@ final class UpstreamSelector {
             return leadNanos > 0;
         }
         return candidate.status.isPrimary()
-                && (!current.status.isPrimary() || (candidate.status.isFit() && !current.wasFitWithin(sources.getSwitchDelayNanos())));
+                && (!current.status.isPrimary()
+                        || (candidate.status.isFit() && !current.wasFitWithin(sources.getSwitchDelayNanos())));
     }
 
     private boolean isAssigned(Source source, int learnerId) {

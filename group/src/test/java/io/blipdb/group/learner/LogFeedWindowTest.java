@@ -26,7 +26,8 @@ class LogFeedWindowTest implements Downlink {
     private record Receipt(long seqno, long arrivalNanos, long roundTripNanos) {}
 
     private final TestMember member = new TestMember(3, 1);
-    private final LogFeed feed = new LogFeed(member.context, new EntryFrames(member.context), this, new Subscription(0, 1, 1));
+    private final LogFeed feed =
+            new LogFeed(member.context, new EntryFrames(member.context), this, new Subscription(0, 1, 1));
     private final Queue<Receipt> receipts = new ArrayDeque<>();
     private long linkRoundTripNanos = MILLISECONDS.toNanos(80);
     private double linkBytesPerSecond = 120e6;
@@ -82,7 +83,8 @@ class LogFeedWindowTest implements Downlink {
     public void sendFrame(byte[] frame) {
         linkIdleNanos = Math.max(linkIdleNanos, getNowNanos()) + (long) (frame.length * 1e9 / linkBytesPerSecond);
         long arrivalNanos = linkIdleNanos + linkRoundTripNanos;
-        var entries = (Message.Entries) FrameDecoder.decode(ByteBuffer.wrap(frame)).message();
+        var entries =
+                (Message.Entries) FrameDecoder.decode(ByteBuffer.wrap(frame)).message();
         receipts.add(new Receipt(entries.getLastSeqno(), arrivalNanos, arrivalNanos - getNowNanos()));
     }
 

@@ -46,7 +46,9 @@ class SourceSelectionTest {
         sources.refreshSources(false);
         int faultyId = -1;
         int elapsedMillis = -FAULT_START_MILLIS;
-        for (; elapsedMillis < 1000 && (elapsedMillis <= 0 || subscriber.getSourceId() == faultyId); elapsedMillis += TICK_MILLIS) {
+        for (;
+                elapsedMillis < 1000 && (elapsedMillis <= 0 || subscriber.getSourceId() == faultyId);
+                elapsedMillis += TICK_MILLIS) {
             faultyId = elapsedMillis == 0 ? subscriber.getSourceId() : faultyId;
             context.clock().advanceTo(elapsedMillis * 1_000_000L);
             for (Source source : sources.getAll()) {
@@ -62,15 +64,39 @@ class SourceSelectionTest {
     }
 
     private NodeContext createContext(LearnerRole role) {
-        var learner = new Learner(new LearnerIdentity("far", role, 64, 1), "test", 1, 2, 3, "west", Learner.DEFAULT_POOL);
-        var config = new GroupConfig(learner.getId(), member.context.config().members(), GroupConfig.DEFAULT_HANDOVER_TIMEOUT,
-                GroupConfig.DEFAULT_EVICTION_TIMEOUT, StartMode.JOIN, BufferLimits.MAX, VersionRange.SUPPORTED, learner, 0);
-        return NodeContext.load(config, new MemoryLog(Runnable::run), Witness.NONE, member, new SplittableRandom(1), _ -> {}, DeliveryPosition.INITIAL);
+        var learner =
+                new Learner(new LearnerIdentity("far", role, 64, 1), "test", 1, 2, 3, "west", Learner.DEFAULT_POOL);
+        var config = new GroupConfig(
+                learner.getId(),
+                member.context.config().members(),
+                GroupConfig.DEFAULT_HANDOVER_TIMEOUT,
+                GroupConfig.DEFAULT_EVICTION_TIMEOUT,
+                StartMode.JOIN,
+                BufferLimits.MAX,
+                VersionRange.SUPPORTED,
+                learner,
+                0);
+        return NodeContext.load(
+                config,
+                new MemoryLog(Runnable::run),
+                Witness.NONE,
+                member,
+                new SplittableRandom(1),
+                _ -> {},
+                DeliveryPosition.INITIAL);
     }
 
     /** Only a fit source has an entry that the learner lacks. */
     private static Digest createDigest(NodeContext context, boolean isFit) {
         var status = new SourceStatus(true, isFit, false, 0, 1, isFit ? new LogPosition(1, 1) : LogPosition.ZERO, 0);
-        return new Digest(0, context.clock().createTimestamp(), status, new Subscription(0, 0, 0), 0, new byte[0], List.of(), List.of());
+        return new Digest(
+                0,
+                context.clock().createTimestamp(),
+                status,
+                new Subscription(0, 0, 0),
+                0,
+                new byte[0],
+                List.of(),
+                List.of());
     }
 }

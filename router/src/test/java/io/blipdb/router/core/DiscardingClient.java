@@ -5,7 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /** A client that discards all output at once. */
-public class DiscardingClient implements ClientLink {
+class DiscardingClient implements ClientLink {
     @Override
     public InetSocketAddress getAddress() {
         return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);

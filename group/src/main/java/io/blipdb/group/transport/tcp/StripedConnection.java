@@ -48,19 +48,25 @@ final class StripedConnection {
 
         Header {
             if (stripeIndex < 0 || stripeIndex >= stripeCount || stripeCount > MAX_STRIPE_COUNT) {
-                throw new MalformedPacketException("invalid stripe index %d or count %d".formatted(stripeIndex, stripeCount));
+                throw new MalformedPacketException(
+                        "invalid stripe index %d or count %d".formatted(stripeIndex, stripeCount));
             }
         }
 
         static Header decode(ByteBuffer frame) {
             if (frame.remaining() != SIZE_BYTES) {
-                throw new MalformedPacketException("stripe header has %d bytes instead of %d".formatted(frame.remaining(), SIZE_BYTES));
+                throw new MalformedPacketException(
+                        "stripe header has %d bytes instead of %d".formatted(frame.remaining(), SIZE_BYTES));
             }
             return new Header(frame.getLong(), frame.get(), frame.get());
         }
 
         byte[] encode() {
-            return ByteBuffer.allocate(SIZE_BYTES).putLong(connectionId).put((byte) stripeIndex).put((byte) stripeCount).array();
+            return ByteBuffer.allocate(SIZE_BYTES)
+                    .putLong(connectionId)
+                    .put((byte) stripeIndex)
+                    .put((byte) stripeCount)
+                    .array();
         }
     }
 
@@ -120,7 +126,8 @@ final class StripedConnection {
 
     /** Returns whether the stream has advanced since the last call. Bytes that wait for another stripe do not count. */
     boolean pollReceipt() {
-        boolean hasReceived = isComplete() && stripes.get(receiveTurn.stripeIndex).pollReceipt();
+        boolean hasReceived =
+                isComplete() && stripes.get(receiveTurn.stripeIndex).pollReceipt();
         hasReceived |= hasDelivered;
         hasDelivered = false;
         return hasReceived;
@@ -152,7 +159,9 @@ final class StripedConnection {
         if (reorderBytes > MAX_REORDER_BYTES) {
             close();
         } else {
-            reorderQueues.get(stripeIndex).add(ByteBuffer.allocate(frame.remaining()).put(frame).flip());
+            reorderQueues
+                    .get(stripeIndex)
+                    .add(ByteBuffer.allocate(frame.remaining()).put(frame).flip());
         }
     }
 

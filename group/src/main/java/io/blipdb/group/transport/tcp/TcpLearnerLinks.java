@@ -119,7 +119,8 @@ public final class TcpLearnerLinks implements LearnerLinks {
 
     private void acceptStripe(LearnerIdentity identity, Header header, LearnerConnection stripe) {
         AcceptedLink link = acceptedLinks.computeIfAbsent(
-                new AcceptedKey(identity, header.connectionId()), _ -> new AcceptedLink(identity, header.stripeCount()));
+                new AcceptedKey(identity, header.connectionId()),
+                _ -> new AcceptedLink(identity, header.stripeCount()));
         stripe.setReceiver(link.connection.addStripe(header, stripe));
     }
 
@@ -180,7 +181,8 @@ public final class TcpLearnerLinks implements LearnerLinks {
             abortAttempt();
             InetAddress host = resolver.refreshAddress(address.host());
             if (host != null) {
-                var dialed = new StripedConnection(stripeCount, frame -> listener.onSourceFrame(address.memberId(), frame));
+                var dialed =
+                        new StripedConnection(stripeCount, frame -> listener.onSourceFrame(address.memberId(), frame));
                 long connectionId = ThreadLocalRandom.current().nextLong();
                 for (int index = 0; index < stripeCount; index++) {
                     dialStripe(host, dialed, new Header(connectionId, index, stripeCount));
@@ -207,12 +209,16 @@ public final class TcpLearnerLinks implements LearnerLinks {
             connecting.addListener(result -> {
                 if (result.isSuccess()) {
                     channel.write(Unpooled.wrappedBuffer(new byte[] {ConnectionSelector.LEARNER_MARKER}));
-                    startTls(channel, tls.clientContext(), (stripe, subject) -> adoptStripe(dialed, header, stripe, subject));
+                    startTls(
+                            channel,
+                            tls.clientContext(),
+                            (stripe, subject) -> adoptStripe(dialed, header, stripe, subject));
                 }
             });
         }
 
-        private Consumer<ByteBuffer> adoptStripe(StripedConnection dialed, Header header, LearnerConnection stripe, String subject)
+        private Consumer<ByteBuffer> adoptStripe(
+                StripedConnection dialed, Header header, LearnerConnection stripe, String subject)
                 throws ProtocolException {
             if (!address.matchesSubject(subject)) {
                 throw new ProtocolException("expected " + address.name() + ", but the certificate is for " + subject);

@@ -22,8 +22,10 @@ class StripedConnectionTest {
 
     private final List<Integer> receivedIds = new ArrayList<>();
     private final StripedConnection sender = new StripedConnection(STRIPE_COUNT, _ -> {});
-    private final StripedConnection receiver = new StripedConnection(STRIPE_COUNT, frame -> receivedIds.add(frame.getInt()));
-    private final List<FakeStripe> stripes = IntStream.range(0, STRIPE_COUNT).mapToObj(FakeStripe::new).toList();
+    private final StripedConnection receiver =
+            new StripedConnection(STRIPE_COUNT, frame -> receivedIds.add(frame.getInt()));
+    private final List<FakeStripe> stripes =
+            IntStream.range(0, STRIPE_COUNT).mapToObj(FakeStripe::new).toList();
 
     @Test
     void framesKeepTheirOrderWhateverTheStripesDelayOrRefuse() {
@@ -52,7 +54,9 @@ class StripedConnectionTest {
             sendFrame(id, id % 2 == 0 ? 100 : LARGE_FRAME_BYTES);
         }
 
-        assertThat(stripes).allMatch(stripe -> stripe.frames.stream().mapToInt(frame -> frame.length).sum() == 2 * (100 + LARGE_FRAME_BYTES));
+        assertThat(stripes)
+                .allMatch(stripe ->
+                        stripe.frames.stream().mapToInt(frame -> frame.length).sum() == 2 * (100 + LARGE_FRAME_BYTES));
     }
 
     @Test
@@ -92,8 +96,10 @@ class StripedConnectionTest {
     @Test
     void invalidHeadersAreRefused() {
         assertThatThrownBy(() -> Header.decode(ByteBuffer.allocate(3))).isInstanceOf(MalformedPacketException.class);
-        assertThatThrownBy(() -> Header.decode(ByteBuffer.allocate(10))).hasMessage("invalid stripe index 0 or count 0");
-        assertThatThrownBy(() -> sender.addStripe(new Header(1, 0, STRIPE_COUNT), stripes.getFirst())).hasMessageContaining("repeats an index");
+        assertThatThrownBy(() -> Header.decode(ByteBuffer.allocate(10)))
+                .hasMessage("invalid stripe index 0 or count 0");
+        assertThatThrownBy(() -> sender.addStripe(new Header(1, 0, STRIPE_COUNT), stripes.getFirst()))
+                .hasMessageContaining("repeats an index");
     }
 
     private void sendFrame(int id, int sizeBytes) {

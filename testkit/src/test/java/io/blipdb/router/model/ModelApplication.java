@@ -1,9 +1,11 @@
 package io.blipdb.router.model;
 
-import io.blipdb.router.core.DiscardingClient;
+import io.blipdb.router.core.ClientLink;
 import io.blipdb.router.core.RoutedSession;
 import io.blipdb.router.core.RouterCore;
 import io.netty.buffer.ByteBuf;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -73,7 +75,7 @@ final class ModelApplication {
         }
     }
 
-    private final class PooledConnection extends DiscardingClient {
+    private final class PooledConnection implements ClientLink {
         private RoutedSession session;
         private Arrival arrival = new Arrival(0, false);
         private Iterator<ModelStatement> statements = Collections.emptyIterator();
@@ -103,6 +105,24 @@ final class ModelApplication {
         @Override
         public void writeOutput(ByteBuf bytes) {
             clock.scheduleAction(TURNAROUND_NANOS, this::continueTransaction);
+        }
+
+        @Override
+        public InetSocketAddress getAddress() {
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+        }
+
+        @Override
+        public long getPendingBytes() {
+            return 0;
+        }
+
+        @Override
+        public void setReading(boolean isReading) {}
+
+        @Override
+        public void startTls(ByteBuf pendingInput) {
+            throw new UnsupportedOperationException("the model has no TLS");
         }
 
         @Override

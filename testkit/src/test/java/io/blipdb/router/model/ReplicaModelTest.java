@@ -3,6 +3,7 @@ package io.blipdb.router.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.router.core.RouterCounter;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,25 @@ class ReplicaModelTest {
         cluster.runFor(Duration.ofSeconds(30));
 
         assertThat(cluster.sumCounter(RouterCounter.FAILOVER_MOVES) - moveCount).isLessThan(sessionCount);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "uneven_hosts_cause_failover_moves", message = "failover moves a second")
+    void saturatedReplicasOnUnevenHostsHardlyFailOver() {
+        int durationSeconds = 10;
+        ModelLoad load = ModelLoad.createClosedLoop(33, MEMBER_COUNT * CONNECTIONS_PER_NODE);
+        var cluster = new ModelCluster(1, REPLICA_COUNT, load);
+        IntStream.range(0, MEMBER_COUNT + REPLICA_COUNT)
+                .filter(index -> index % 2 == 1)
+                .forEach(index -> cluster.getNode(index).host().setMeanStolenCoreCount(3.2));
+        cluster.runFor(SETTLING_DURATION);
+        long moveCount = cluster.sumCounter(RouterCounter.FAILOVER_MOVES);
+
+        cluster.runFor(Duration.ofSeconds(durationSeconds));
+
+        assertThat((cluster.sumCounter(RouterCounter.FAILOVER_MOVES) - moveCount) * load.scale() / durationSeconds)
+                .as("failover moves a second")
+                .isLessThan(load.connectionCount() / 1000);
     }
 
     private static ModelCluster startReadLoad(int replicaCount) {
