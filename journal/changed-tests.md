@@ -7,11 +7,11 @@ or follow a changed signature.
 
 | Test | Change | Why it stays |
 |---|---|---|
-| `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bugs/absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. |
-| `BrokenVariantTest`, acknowledging before fsync | Any of 20 seeds may show `QuorumDurability`, not the first that fails. | The first now shows `DurablePromises`, which that defect breaks too. The other variants had been relaxed without need, and are strict again. |
+| `RandomSimulationTest` | Seeds 1362 and 1604 of 2,000 may fail. | They run as expected failures of [`absent_new_member_blocks_reboot`](bugs/absent-new-member-blocks-reboot.md), with their message. New faults also give every seed another schedule. Since restored: [limited growth](limited-growth.md) ended the wait, and no seed is exempt. |
+| `BrokenVariantTest`, acknowledging before fsync | Any of 20 seeds may show `QuorumDurability`, not the first that fails. | The first now shows `DurablePromises`, which that defect breaks too. The other variants had been relaxed without need, and are strict again. This one is unchanged in 0.4.0. |
 | `SimulatedDiskLossTest`, another cluster's directory | The directory has no commit hint or no unapplied entries. | With both, the node applies that cluster's commits to that cluster's store, and `OneOrder` compares them with the wrong cluster. The assertions are the same. Since undone: the directory keeps both, and its deliveries are checked against its own cluster. |
 | `DiskFailureTest`, full volume | The volume is filled in two steps. | A write could [stop the node](bugs/ballast-test-races-with-log.md) before it freed its ballast, as the manual allows. The assertions are the same. Since reverted: the node now repeats that write. |
-| `ClientMemoryTest`, closed session | Its memory may return within a minute, not at once. | A background transaction deletes its named locks. The amount is still exact. |
+| `ClientMemoryTest`, closed session | Its memory may return within a minute, not at once. | A background transaction deletes its named locks. The amount is still exact. Unchanged in 0.4.0. |
 
 ## Replaced, because the behavior had to change
 
@@ -21,8 +21,8 @@ or follow a changed signature.
 | `RowLockTest`, `RouterFailoverTest` | A lock is revoked after 150 to 300 ms. | It outlasts a blip, and ends at the eviction. | [A blip takes no lock](bugs/row-lock-lost-in-short-blip.md). |
 | `ConcurrentWriteTest`, `RolledBackDeltaTest`, `PendingChangeTest`, `TransactionReplayTest` | A transaction's later write raced with another. | Autocommit statements, hot counters or plain reads race, with the same expected conflicts. Writes make more lock requests. | [Later writes lock](bugs/later-writes-do-not-exclude.md) on all nodes. |
 | `LongStatementTest`, failed copy | Another session writes to the empty table. | `UpgradeGuardTest` runs that case before cluster version 4. | The statement [is atomic](bugs/create-table-select-is-not-atomic.md). |
-| `MariaDbFollowerTest`, `ReplicationKnownIssuesTest`, hash keys | Five tables with a short hash key are followed. | One is an expected failure, and the other four are removed. A missing column must stop the follower. | That fix [hid a real column](bugs/hash-key-hides-missing-column.md), and was undone. |
-| `ConversionComparisonTest`, `ADDTIME` of a parameter | Two tests pass. | One of them, and one case of the other, are expected failures with the same assertions. | That fix [broke comparisons](bugs/addtime-parameter-compares-with-today.md), and was undone. |
+| `MariaDbFollowerTest`, `ReplicationKnownIssuesTest`, hash keys | Five tables with a short hash key are followed. | One is an expected failure, and the other four are removed. A missing column must stop the follower. | That fix [hid a real column](bugs/hash-key-hides-missing-column.md), and was undone. `follower_stops_at_hash_key` is still open. |
+| `ConversionComparisonTest`, `ADDTIME` of a parameter | Two tests pass. | One of them, and one case of the other, are expected failures with the same assertions. | That fix [broke comparisons](bugs/addtime-parameter-compares-with-today.md), and was undone. Not restored: that form is now [refused with 1235](refused-operands.md), which `OperandComparisonTest` requires. Its comparisons with MySQL were removed, including the three of `sumOfAParameterIsComparedWithItsDate`, which had passed. |
 
 ## As strict or stricter
 
@@ -34,12 +34,12 @@ or follow a changed signature.
 | `ReleaseArchiveTest` | It also checks the paths of native libraries, and an earlier installation. |
 | `FullVolumeTest` (new) | Its volume has ext4's default number of inodes; `ExhaustedVolumeTest` exhausts them. One expected failure refills the volume first, which makes its fault harder. |
 | `DroppedTableSpaceTest` (new) | One case was relaxed and restored. It allows no 1114, and is an expected failure of `dropped_table_under_snapshot_stops_updates`. |
-| `ParentLockTest` (new) | One test caches its plans first, with the same delays and assertions. An expected failure requires error 1205, not just a statement that is unfinished after 100 ms. |
+| `ParentLockTest` (new) | One test caches its plans first, with the same delays and assertions. An expected failure requires error 1205, not just a statement that is unfinished after 100 ms. It has since been fixed. |
 | `DefinitionKnownIssuesTest` (new), timeout of DDL | It still requires 1205, within the class's timeout of 600 s instead of 10 s. The review raised `innodb_lock_wait_timeout` above that, so that only `lock_wait_timeout` can end the wait. |
 | `SqlKnownIssuesTest`, zero to an ENUM | The case moved to its own expected failure, with an exact message and a second type. |
 | `EvictedSessionKillTest` (new) | `KILL` follows the eviction, which is the case of its bug. The assertion is the same. |
 | `NamedLockTakeoverTest` (new) | It is no longer an expected failure. |
-| `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. This change came from the review itself. |
+| `HotCounterTest` (new) | Two expected failures continue once the lock table lists the waiting sale, not after 100 ms of virtual time. The assertions are the same. This change came from the review itself. Both have since been fixed. |
 
 ## Since 4b8e526b, for 0.4.0
 
@@ -62,7 +62,43 @@ It left out the benchmarks among the tests, and read only the assertions of `Bal
 
 `docs/guarantees.md` only gained a workload. Three changes of behavior were compared with the promises of 0.3.0. The first two have [since been restored](promises-against-the-manual.md).
 
-- **Lowering `AUTO_INCREMENT` weakens** "only those wait who need a row that its transactions have locked". It waits for a silent node that holds no lock. In return, an open insert there keeps its id.
-- **Error 1026 weakens** "`DROP` works on a full disk" for indexes, views, programs and accounts, since only tables and databases are exempt. It does not stop a quorum: other nodes run
-  the statement. But a router does not move the session there, and a stalled audit disk delays that node's DDL.
+- **Lowering `AUTO_INCREMENT` weakened** "only those wait who need a row that its transactions have locked". It waited for a silent node that held no lock. It now keeps the counter after 1 s.
+- **Error 1026 weakened** "`DROP` works on a full disk" for indexes, views, programs and accounts. It now refuses only audited users. A stalled audit disk still delays that node's DDL.
 - **Error 1235 for a write that its programs can observe** weakens nothing. It needs a stored function or trigger, which 0.3.0 did not have.
+
+## Since 55764b2b, for 0.4.0
+
+Another independent review read every change to an existing test, model, workload or fault injector, also to those that were new in this range. No test in the repository became weaker.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `HotRowTest`, opening | Stricter | At most 2 commits under the row lock instead of twice the members. The extra round of `REPEATABLE READ`, above, remains. |
+| `DefinitionLockTest`, reset of `AUTO_INCREMENT` | Stricter | The reset must end during the cut, with a warning. The insert that was optional always runs, hence a fourth id. |
+| `SlowHostTest`, `ProgramComparisonTest`, `S3BackupTest`, `CallLockOrderTest` | Stricter | They add a fault, the number of refusals, the upload's priority, and a limit of deadlocks. |
+| `ProgramConcurrencyTest`, `SessionStatusComparisonTest` | Stricter | An expected failure became an ordinary case, with the same statements and assertion. |
+| `SessionAuditTest`, unwritable log | Replaced, as strict | Error 1026 is required for an audited user instead of an unaudited one, whose changes must now succeed and be recorded later. |
+| `BackgroundBudgetTest` | As strict | The flushed bytes are halved, because the CPU budget for a byte doubled. The budget stays at 0.5 cores, and both limits must still be reached. No test pins that ratio, before or after. |
+| `SequenceLoadTest` | As strict | The simulated counter reads a request at its grant, as `StoredCounter` does. Commit times, seed and limits are the same. |
+| `LockModelTest` | As strict | The former seed and commands remain, as one of two cases. |
+| The router's model | As strict | Its former scenarios have the same nodes, zones, connections and rates. Its nodes now also send their directory. |
+| `ColdStartTest` (new) | Removed with its design | It allowed a new cluster 500 ms for a handover. `SimulatedBlipTest` kept its limit, and the product was changed back. |
+| `RotatingFilesTest`, `BackupStorageTest`, `ChannelHealthTest`, `SequencerMonitorTest`, `PeerSessionsTest`, `FaultRun` | As strict | They follow a name or signature. |
+| The load generator | As strict | It opens all requested connections, 64 at a time. No check changed. |
+| `blipdb demo` | Lighter load | It lowers its rate to what the machine sustains, and no longer prints the commit gap. It still fails on any error or violation, and is no fault test. |
+
+It also read these earlier changes, which the review above had not reached.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `SequenceLoadTest`, "Keep AUTO_INCREMENT values ready with many nodes" and its lint fix | Stricter | The former cases keep their parameters and three assertions. Five cases are new. |
+| `DelegatedBarrierTest` | New | It changes no test. It requires that a reply answers no request that arrived after its round started. |
+| `bench hot-event`, "Add the patterns of a flash sale" | Stricter | Both former checks of each node remain. It adds unique units, each seat's buyer, and early answers of "sold out". |
+| `bench --procedures` | As strict | The procedures check the seats and the booking's version as the statements do, and report the same findings. |
+
+The scripts of the [history check](independent-test-of-histories.md) and of the [upgrades](independent-test-of-upgrades.md) are not in the repository. For the upgrades, the review read only the description of the two changes and the lines that record faults.
+
+| Check | Verdict | Change |
+|---|---|---|
+| A routed session stays open | Weaker, within the promise | It may also close in `RELEASE_LOCK`, which the manual lists as irreversible. |
+| No needless full copy | **Weaker** | It is required only after blips, not after kills, because the log was cut to provoke copies. Those runs do not show that a restart avoids a copy. |
+| A majority commits during an upgrade | As strict as the promise | Upgraded members, which refuse clients until the new version starts, and routers that the script has not started yet count as part of the fault. |

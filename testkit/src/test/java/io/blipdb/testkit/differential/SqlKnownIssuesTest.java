@@ -23,6 +23,11 @@ class SqlKnownIssuesTest {
             INSERT INTO event SELECT DISTINCT event_id FROM entry;
             """;
 
+    private static final String SEATS = """
+            CREATE TABLE seat (id INT PRIMARY KEY, price BIGINT NOT NULL, label VARCHAR(3), flags BIT(4), sale_date DATE);
+            INSERT INTO seat (id, price, label) VALUES (1, 1, 'a');
+            """;
+
     @AutoClose
     private static ServerComparison servers;
 
@@ -55,6 +60,20 @@ class SqlKnownIssuesTest {
                 SET @filter = '';
                 EXECUTE search USING @filter, @filter, @filter;
                 SHOW COUNT(*) WARNINGS""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"label = 7 AND price > 9223372036854775807", "flags <=> 'x'"})
+    @ExpectedFailure(issue = "update_without_match_differs_in_conversion_error", message = "BlipDB: error 1292")
+    void updateWithoutAMatchConvertsNoMoreThanMySql(String condition) throws Exception {
+        servers.assertSameResult(SEATS + "UPDATE seat SET price = 7 WHERE " + condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sale_date < 'x' AND 0", "sale_date < 'x' LIMIT 0"})
+    @ExpectedFailure(issue = "update_without_match_differs_in_conversion_error", message = "MySQL: error 1292")
+    void updateThatReadsNoRowRefusesAnInvalidDate(String condition) throws Exception {
+        servers.assertSameResult(SEATS + "UPDATE seat SET price = 7 WHERE " + condition);
     }
 
     @Test
