@@ -25,15 +25,16 @@ From then on every true round trip counted as a queue. The simulator's load was 
 
 ## Result
 
-Updates at 42 MB/s, with Linux's default buffers. The on-sale's own figures are in [replicas.md](replicas.md#measurements).
+Updates at 42 MB/s, with Linux's default buffers and BBR. The on-sale's own figures are in [replicas.md](replicas.md#measurements).
 
 | Build | Steady lag | After a pause of the standby of 8 s |
 |---|---|---|
 | Before, with a send buffer of 32 MiB | Grows whenever the window has collapsed | |
-| The window and the stripes, one run | 0.09 to 0.9 s, with seven changes of the source in 20 s | |
-| All three, three runs | 0.08 to 0.23 s | 116 to 159 MB/s; current after 9, 4 and 5 s |
+| All but the stripes, one run | Grows by 0.1 s a second, since 39 MB/s arrive | |
+| All but the tolerance, one run | 0.09 to 0.9 s, with frequent changes of the source | |
+| All three, four runs | 0.08 to 0.23 s | 107 to 159 MB/s; current after 9, 4, 5 and 7 s |
 
-The first of those runs changed its source while it caught up, and lost 2 s. The third had Reno, an MTU of 9,000 and a receive buffer of 6 MiB; a pause of its source then caused a lag of 0.94 s.
-**A step from no load to 42 MB/s, on nodes that had just started, caused a lag of 1.5, 2.2 and 1.9 s for up to 5 s.**
+The first of those runs changed its source while it caught up, and lost 2 s. The last two had Reno, a receive buffer of 6 MiB and an MTU of 9,000 and 1,500; a pause of their source caused a lag of 0.94 and 0.92 s.
+**A step from no load to 42 MB/s, on nodes that had just started, caused a lag of 1.5, 2.2, 1.9 and 0.6 s**, which was gone within 6 s. The last run had the least contended cores. Packet loss was not tried.
 
 A full copy still uses one connection, and was not measured at this distance.
