@@ -148,6 +148,11 @@ final class StatementLocks {
         }
         if (exists) {
             pending.references = PendingLocks.appendIfRoom(pending.references, Lock.ofKey(key, RowLockMode.REFERENCE));
+            if (restarts.isStarving() && restarts.isAllowed() && !getKind().isSingleStatement()) {
+                // The parent may be deleted during the wait for its lock. That lock then prevents a further restart.
+                pending.currentReads = PendingLocks.appendIfRoom(
+                        pending.currentReads, Access.ofKey(AccessKind.REFERENCE, key, ColumnMask.EXISTENCE));
+            }
         } else {
             pending.absentParents =
                     PendingLocks.appendIfRoom(pending.absentParents, Lock.ofKey(key, RowLockMode.SHARED));

@@ -2,6 +2,7 @@ package io.blipdb.sql.session.plan;
 
 import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Index;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
@@ -41,8 +42,18 @@ final class PlanDependencies implements ChildKeyspaces {
                 .anyMatch(key -> hasKeyspace(key.parent(), parentKeyspaceId) && hasKeyspace(key.child(), keyspaceId));
     }
 
+    /** Includes the keyspaces of a pending change, since a request for their locks may still wait after its last step. */
     private static boolean hasKeyspace(ResolvedForeignKey.@Nullable Side side, int keyspaceId) {
-        return side != null && side.table().getIndexes().stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
+        if (side == null) {
+            return false;
+        }
+        SchemaChange change = side.table().getPendingChange();
+        return hasKeyspace(side.table().getIndexes(), keyspaceId)
+                || (change != null && hasKeyspace(change.target().indexes(), keyspaceId));
+    }
+
+    private static boolean hasKeyspace(List<Index> indexes, int keyspaceId) {
+        return indexes.stream().anyMatch(index -> index.keyspaceId() == keyspaceId);
     }
 
     boolean areUnchangedIn(Catalog catalog) {
