@@ -41,9 +41,7 @@ final class GroupCommitter {
                     writer.apply(mutation);
                 }
             }
-            long startNanos = System.nanoTime();
             writer.sync();
-            io.blipdb.group.Variant.recordWait("fsync", System.nanoTime() - startNanos);
             executors.owner().execute(() -> onBatchesDurable.accept(batchCount));
             if (batches.isEmpty()) {
                 writer.writeSyncMarker();

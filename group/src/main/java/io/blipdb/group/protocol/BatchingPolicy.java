@@ -44,7 +44,7 @@ final class BatchingPolicy {
     }
 
     long getIntervalNanos() {
-        return io.blipdb.group.Variant.has('U') ? 0 : io.blipdb.group.Variant.has('P') ? Math.max(intervalNanos, 250_000) : intervalNanos;
+        return intervalNanos;
     }
 
     void updateInterval(Totals totals, int peerCount) {

@@ -157,10 +157,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             }
             inputNanos = System.nanoTime();
             long waitNanos = nextTickNanos - inputNanos;
-            if (io.blipdb.group.Variant.deadlineNanos != 0) {
-                waitNanos = Math.min(waitNanos, io.blipdb.group.Variant.deadlineNanos - inputNanos);
-                io.blipdb.group.Variant.deadlineNanos = 0;
-            }
             if (canSendMore || waitNanos <= 0) {
                 eventLoop.runNow(MAX_TASK_BATCH_NANOS);
             } else {

@@ -16,7 +16,7 @@ import java.util.Deque;
 public final class Durability {
     private final long maxUnsyncedBytes;
 
-    private record PendingSync(Metadata metadata, LogPosition last, long startNanos, long realNanos) {}
+    private record PendingSync(Metadata metadata, LogPosition last, long startNanos) {}
 
     private final Log log;
     private final Witness witness;
@@ -104,13 +104,12 @@ public final class Durability {
 
     void startSync(Metadata metadata, LogPosition last) {
         dirty = false;
-        pendingSyncs.add(new PendingSync(metadata, last, clock.getNowNanos(), System.nanoTime()));
+        pendingSyncs.add(new PendingSync(metadata, last, clock.getNowNanos()));
         log.sync(syncCallback);
     }
 
     private void onSynced() {
         PendingSync sync = pendingSyncs.removeFirst();
-        io.blipdb.group.Variant.recordWait("durable", System.nanoTime() - sync.realNanos());
         incarnation = sync.metadata().incarnation();
         if (incarnation == nextIncarnation) {
             nextIncarnation = 0;

@@ -65,7 +65,6 @@ public final class LockOutbox {
 
     private List<LockCommand> queuedCommands = new ArrayList<>();
     private boolean isSending;
-    private final List<Long> queueTimes = new ArrayList<>();
 
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
@@ -83,7 +82,6 @@ public final class LockOutbox {
             queuedCommands.add(earlier.command());
         }
         queuedCommands.add(command);
-        queueTimes.add(System.nanoTime());
     }
 
     /** The transaction has no other one in the outbox. */
@@ -133,8 +131,6 @@ public final class LockOutbox {
         }
         List<Entry> due = partitionCommands(queuedCommands);
         queuedCommands = new ArrayList<>();
-        queueTimes.forEach(nanos -> io.blipdb.group.Variant.recordWait("lock_outbox", System.nanoTime() - nanos));
-        queueTimes.clear();
         for (Entry entry : due) {
             entry.broadcastNanos = ticker.read();
             sendTimesNanos.add(entry.broadcastNanos);
@@ -188,7 +184,7 @@ public final class LockOutbox {
 
     private boolean isDue(long nowNanos) {
         return sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT
-                || (nowNanos - sendTimesNanos.getLast() >= (io.blipdb.group.Variant.has('L') ? 0 : BATCH_INTERVAL_NANOS)
+                || (nowNanos - sendTimesNanos.getLast() >= BATCH_INTERVAL_NANOS
                         && nowNanos - sendTimesNanos.getFirst() <= MAX_FLIGHT_NANOS);
     }
 }

@@ -35,13 +35,11 @@ public final class StageTimers {
 
     public void recordStage(Stage stage, long elapsedNanos) {
         Totals stageTotals = totals.get(stage.ordinal());
-        io.blipdb.group.Variant.recordWait(stage.name(), elapsedNanos);
         stageTotals.count().increment();
         stageTotals.nanos().add(elapsedNanos);
     }
 
     void addTotalsTo(Map<String, Long> values) {
-        io.blipdb.group.Variant.addWaitsTo(values);
         for (Stage stage : Stage.values()) {
             Totals stageTotals = totals.get(stage.ordinal());
             values.put(stage.getCountName(), stageTotals.count().sum());
