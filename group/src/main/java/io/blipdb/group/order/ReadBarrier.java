@@ -23,7 +23,12 @@ public final class ReadBarrier {
     private static final LogPosition NO_TARGET = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** {@code localDurable} is the local reply, which the {@link Peer} replaces by that to a later round. */
-    private record Round(long id, long startNanos, Membership membership, LogPosition localDurable, List<BarrierCallback> callbacks) {}
+    private record Round(
+            long id,
+            long startNanos,
+            Membership membership,
+            LogPosition localDurable,
+            List<BarrierCallback> callbacks) {}
 
     private record AnsweredRound(Round round, LogPosition target) {}
 
@@ -82,7 +87,12 @@ public final class ReadBarrier {
             List<BarrierCallback> callbacks = takeWaiting();
             callbacks.forEach(BarrierCallback::onRoundStarting);
             Message.BarrierReply localReply = createReply(++lastRoundId);
-            unansweredRounds.add(new Round(lastRoundId, context.clock().getNowNanos(), replica.getMembership(), localReply.durable(), callbacks));
+            unansweredRounds.add(new Round(
+                    lastRoundId,
+                    context.clock().getNowNanos(),
+                    replica.getMembership(),
+                    localReply.durable(),
+                    callbacks));
             peers.getLocal().recordBarrierReply(localReply);
             completeRounds();
         }
