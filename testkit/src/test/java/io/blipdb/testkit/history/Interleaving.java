@@ -12,21 +12,21 @@ import java.util.concurrent.TimeUnit;
 final class Interleaving {
     static final String CONFLICT = "error " + Operation.CONFLICT;
 
-    private static final long LOCK_WAIT_MILLIS = 30;
+    private static final long POLL_INTERVAL_MILLIS = 10;
 
-    private final List<SqlConnection> connections;
+    private final List<MonitoredConnection> connections;
     private final List<CompletableFuture<List<String>>> answers = new ArrayList<>();
 
-    Interleaving(List<SqlConnection> connections) {
+    Interleaving(List<MonitoredConnection> connections) {
         this.connections = connections;
         connections.forEach(_ -> answers.add(CompletableFuture.completedFuture(new ArrayList<>())));
     }
 
     /**
      * Runs {@code sql} after the connection's earlier statements, unless one of them ended its transaction with a
-     * conflict. With {@code mayBlock}, returns after a short wait even if there is no answer yet.
+     * conflict. With {@code mayBlock}, also returns without an answer once the connection waits for a lock.
      */
-    void runStatement(int connectionIndex, String sql, boolean mayBlock) {
+    void runStatement(int connectionIndex, String sql, boolean mayBlock) throws SQLException {
         CompletableFuture<List<String>> next = answers.get(connectionIndex)
                 .thenApplyAsync(
                         list -> {
@@ -38,7 +38,12 @@ final class Interleaving {
                         },
                         Thread::startVirtualThread);
         answers.set(connectionIndex, next);
-        (mayBlock ? next.copy().completeOnTimeout(List.of(), LOCK_WAIT_MILLIS, TimeUnit.MILLISECONDS) : next).join();
+        do {
+            next.copy()
+                    .completeOnTimeout(List.of(), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        } while (!next.isDone()
+                && !(mayBlock && connections.get(connectionIndex).isWaitingForLock()));
     }
 
     List<List<String>> waitForAnswers() {

@@ -7,6 +7,7 @@ import io.blipdb.testkit.client.SharedCluster;
 import io.blipdb.testkit.history.client.Isolation;
 import io.blipdb.testkit.history.client.Session;
 import io.blipdb.testkit.history.client.SqlConnection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +22,9 @@ class IsolationAnomalyTest {
             throws Exception {
         SqlConnection.Factory factory = TestConnections.createFactory(database);
         for (Isolation isolation : Isolation.values()) {
-            try (SqlConnection first = factory.openConnection(0);
-                    SqlConnection second = factory.openConnection(1);
-                    SqlConnection observer = factory.openConnection(2)) {
+            try (var first = new MonitoredConnection(factory, 0);
+                    var second = new MonitoredConnection(factory, 1);
+                    var observer = new MonitoredConnection(factory, 2)) {
                 observer.executeSql("DROP TABLE IF EXISTS test");
                 observer.executeSql("CREATE TABLE test (id INT PRIMARY KEY, value INT NOT NULL)");
                 observer.executeSql("INSERT INTO test VALUES (1, 10), (2, 20)");
@@ -37,7 +38,7 @@ class IsolationAnomalyTest {
         }
     }
 
-    private static boolean runSteps(Anomaly anomaly, List<SqlConnection> connections) {
+    private static boolean runSteps(Anomaly anomaly, List<MonitoredConnection> connections) throws SQLException {
         Interleaving interleaving = new Interleaving(connections);
         for (String step : anomaly.getSteps()) {
             if (getNodeIndex(step) == connections.size() - 1) {

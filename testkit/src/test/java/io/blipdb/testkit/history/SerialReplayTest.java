@@ -77,9 +77,9 @@ class SerialReplayTest {
             throws IOException, SQLException {
         Grammar grammar = new Grammar(seed, "transactions.grammar");
         RandomGenerator random = new SplittableRandom(seed);
-        try (SqlConnection first = factory.openConnection(0);
-                SqlConnection second = factory.openConnection(1);
-                SqlConnection third = factory.openConnection(1);
+        try (var first = new MonitoredConnection(factory, 0);
+                var second = new MonitoredConnection(factory, 1);
+                var third = new MonitoredConnection(factory, 1);
                 SqlConnection observer = factory.openConnection(2)) {
             List<String> schema = generateStatements(grammar, "<schema>");
             executeAll(observer, schema);
@@ -100,7 +100,7 @@ class SerialReplayTest {
     }
 
     private static List<Transaction> runConcurrently(
-            List<SqlConnection> connections, Grammar grammar, RandomGenerator random) throws SQLException {
+            List<MonitoredConnection> connections, Grammar grammar, RandomGenerator random) throws SQLException {
         List<List<String>> scripts = new ArrayList<>();
         List<Integer> schedule = new ArrayList<>();
         for (int index = 0; index < connections.size(); index++) {
@@ -116,8 +116,9 @@ class SerialReplayTest {
         Collections.shuffle(schedule.subList(0, schedule.size() - 1), random);
         Interleaving interleaving = new Interleaving(connections);
         int[] positions = new int[connections.size()];
-        schedule.forEach(
-                index -> interleaving.runStatement(index, scripts.get(index).get(positions[index]++), true));
+        for (int index : schedule) {
+            interleaving.runStatement(index, scripts.get(index).get(positions[index]++), true);
+        }
         List<Transaction> committed = new ArrayList<>();
         for (int index = 0; index < connections.size(); index++) {
             List<String> answers = interleaving.waitForAnswers().get(index);

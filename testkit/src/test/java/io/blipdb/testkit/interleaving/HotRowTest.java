@@ -430,13 +430,27 @@ class HotRowTest {
         return reader;
     }
 
-    /** All buyers run {@code script}, and then send their decrements at once. */
+    /** All buyers run {@code script}, and then send their decrements at once. Returns once each is answered or queued. */
     private List<CompletableFuture<Response>> startOpening(String script) {
         buyers.forEach(buyer -> cluster.executeScript(buyer, script));
-        return buyers.stream().map(buyer -> buyer.submitStatement(DECREMENT)).toList();
+        int expectedCount = countLockWaits() + BUYER_COUNT;
+        List<CompletableFuture<Response>> sales =
+                buyers.stream().map(buyer -> buyer.submitStatement(DECREMENT)).toList();
+        // The first decrements are planned on real threads.
+        assertThat(cluster.waitUntil(() -> countLockWaits()
+                                + sales.stream()
+                                        .filter(CompletableFuture::isDone)
+                                        .count()
+                        >= expectedCount))
+                .isTrue();
+        return sales;
     }
 
-    /** Returns the number of commits, which follow each other after {@link #RELEASE_TIME}. */
+    private int countLockWaits() {
+        return cluster.getTransactionManager(0).listLockWaits(Integer.MAX_VALUE).size();
+    }
+
+    /** Returns the number of commits, which follow each other after two ticks. */
     private int commitUntilAllAreAnswered(List<CompletableFuture<Response>> sales) {
         List<SimulatedConnection> committers = new ArrayList<>();
         cluster.runUntil(() -> false, RELEASE_TIME);
@@ -447,7 +461,9 @@ class HotRowTest {
                     .findFirst()
                     .orElseThrow());
             cluster.executeStatement(committers.getLast(), "COMMIT");
-            cluster.runUntil(() -> false, RELEASE_TIME);
+            // The waiters on the committer's node leave the queue at one tick, and those on other nodes at the next.
+            cluster.runTick();
+            cluster.runTick();
         }
         return committers.size();
     }

@@ -14,6 +14,7 @@ import io.blipdb.sql.session.Session;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
+import io.blipdb.testkit.simulation.cluster.NodeProcess;
 import io.blipdb.testkit.simulation.cluster.SimulatedCluster;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.cluster.SimulationContext;
@@ -36,6 +37,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Three simulated nodes with the SQL layer on top, on the thread that creates them. Schema changes and id
@@ -50,6 +52,9 @@ final class SqlCluster implements AutoCloseable {
     private static final Duration UNTHROTTLED_WAIT = Duration.ofMillis(50);
     private static final Duration THROTTLED_POLL_INTERVAL = Duration.ofMillis(1);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** A round has about ten steps, each with a random delay whose mean is the latency. This is less than half a tick. */
+    private static final Duration LOG_ROUND_TIME = Duration.ofNanos(40 * LATENCY_NANOS);
 
     private final Duration evictionTimeout;
     private final Scheduler scheduler;
@@ -180,6 +185,18 @@ final class SqlCluster implements AutoCloseable {
             scheduler.runFor(POLL_INTERVAL);
             waitForWorkers();
         }
+    }
+
+    /**
+     * Runs until each node has had its next tick, and then for one round through the log. The setup leaves the ticks at
+     * an arbitrary phase, so a fixed duration would contain a varying number of such steps.
+     */
+    void runTick() {
+        Map<NodeProcess, Long> initialCounts = cluster.getNodes().stream()
+                .map(SimulatedNode::getProcess)
+                .collect(Collectors.toMap(Function.identity(), NodeProcess::getTickCount));
+        initialCounts.forEach((process, count) -> runUntil(() -> process.getTickCount() > count, TIMEOUT));
+        runUntil(() -> false, LOG_ROUND_TIME);
     }
 
     /** Like {@link #waitUntil}, with virtual time no faster than real time, by which schema changes poll and recover. */

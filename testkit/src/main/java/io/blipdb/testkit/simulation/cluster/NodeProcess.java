@@ -41,6 +41,7 @@ public final class NodeProcess {
     private final Store store;
     private final ReplicaCore replica;
     private final Gate workerGate = new Gate();
+    private long tickCount;
     private long clockOffsetNanos;
     private int clockRate = 1;
 
@@ -178,6 +179,10 @@ public final class NodeProcess {
         group.flushOutput();
     }
 
+    public long getTickCount() {
+        return tickCount;
+    }
+
     private void scheduleTick() {
         long delayNanos = TICK_NANOS / clockRate;
         shiftClock(TICK_NANOS - delayNanos);
@@ -189,6 +194,7 @@ public final class NodeProcess {
         transport.onTick(nowNanos);
         group.onTick(nowNanos);
         replica.onTick();
+        tickCount++;
         if (scheduler.drawChance(STORE_FLUSH_PROBABILITY)) {
             replica.flushStore();
         }

@@ -1,0 +1,19 @@
+# Two lock tests race with real time
+
+**Found by** CI at a load average of 175. Both failures were in the tests, and no answer was wrong.
+
+**`IsolationAnomalyTest`.** `G2_DESPITE_RANGE_LOCKS` did not occur at `READ COMMITTED`. `Interleaving` took a statement without an answer after 30 ms to be waiting for a lock,
+so the other transaction could commit before a slow read. A delay of 300 ms before that read reproduced it. `Interleaving` now continues only after the answer,
+or once `data_lock_waits` lists the connection, and passes with that delay.
+
+**`HotRowTest.buyersLeaveTheQueueOfACounterThatTurnsHot`** needed 3 commits instead of 2, for two reasons:
+
+1. Waiters leave the queue at a tick: first on the node of the first buyer, and on the others at their next tick after they have applied its requests. That takes up to 20 ms
+   plus a round through the log, and the test committed every 20 ms. The setup uses real threads, so the phase of the ticks varies. 3 of 100 phases failed, with offsets from 3.9 to 4.4 ms.
+   The test now counts the two ticks. That alone still failed twice in about 1,900 new clusters.
+2. The first decrements are planned on workers. `WorkerPool.hasRunningTask` misses a virtual thread that is `BLOCKED` on a monitor, as in `PlanCache.getPlan`, until the JVM has resumed it.
+   In the trace of one failure, 17 buyers sent their requests 20 virtual ms late, and were in transit at the first tick. The test now waits until each buyer is answered or queued, and passed in 2,000 of 2,000 new clusters.
+
+Without the exchange of a counter's first use between the nodes, the test needs 5 commits and fails.
+
+**Not tried.** `hasRunningTask` could count `BLOCKED` threads, for all tests. The simulation would then hang if the monitor's owner awaits a future, which needs checking first.
