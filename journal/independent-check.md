@@ -310,7 +310,7 @@ During a minority's fault no other endpoint went without a commit for more than 
 | Finding | Count | Explanation |
 |---|--:|---|
 | 1213 for a lock cycle in a transaction with one insert of a child, or one deletion of its parent | 64 | **A bug**, [fixed](bugs/parent-deletion-deadlocks-with-child-insert.md) |
-| The same error after the insert had been answered, while a concurrent deletion of its parent committed | 8 | The insert's [weak lock](../docs/locks.md#weak-locks) did not exclude yet, so it could not commit. The second run had 5. Why the message names a cycle was not traced. |
+| The same error after the insert had been answered, while a concurrent deletion of its parent committed | 8 | The second run had 5. They were attributed to the insert's weak lock, which [was wrong](#review-of-the-checker-and-of-two-findings). |
 | `LOCK TABLES` took up to 30 s with `lock_wait_timeout` at 1 s, and others got 1205 behind it | 8 in the first segment | It awaits the [lease of a rebooted member's predecessor](bugs/second-process-ends-revoke-early.md), and further faults prolonged that. Only the protocol's page said so; those for users now do. |
 | A routed session in DDL, `LOCK TABLES`, `GET_LOCK`, `RELEASE_LOCK` or a call with two commits lost its node, and was closed or got 1047 | 13 | The open `pinned_session_is_closed` |
 | A routed read-only transaction, and a payment whose plain read had changed, got 1213 in a crash | 2 | Their replay differs, as documented |
@@ -320,7 +320,7 @@ During a minority's fault no other endpoint went without a commit for more than 
 so they tested an overload. Its 188,035 failed requests, which include those still queued at the end, were in the two parts that stopped a router. The part without that had none. Its own verification found no wrong answer.
 
 **The second run's 12 long waits** were sales of one hot row that took 10.0 to 10.9 s and committed, while a single insert took 0.3 to 0.5 s. Seven were the first calls on the cold cluster. The other five queued behind about 20 calls,
-which ended at two a second during a copy of the ledger. So they did not hang, but shared no rounds either; why they were not chained is not known. Its other errors were of the kinds above, and its longest gap between commits was 2.1 s.
+which ended at two a second during a copy of the ledger. So they did not hang, but shared no rounds either; [the likely cause](#review-of-the-checker-and-of-two-findings) is the load of the machine. Its other errors were of the kinds above, and its longest gap between commits was 2.1 s.
 
 ## Gaps
 
@@ -335,3 +335,23 @@ which ended at two a second during a copy of the ledger. So they did not hang, b
 - It first accepted every 1213 of the foreign key workloads, so the first segment looked clean. Reading the accepted errors by statement showed the deadlock, and a list of long waits showed those of `LOCK TABLES`. Both have rules now, except the wait of `LOCK TABLES` itself.
 - The rule for that deadlock first also reported the inserts that had lost their parent.
 - The first run's one long wait was a login of 75 s. It began 7 ms after its node's power loss had started, and the client turned TCP keepalives on only after the handshake.
+
+## Review of the checker and of two findings
+
+Someone who wrote neither the checker nor the code compared the checker's changes with the promises and the manual. The records had been deleted, so the findings were traced in the simulator.
+
+| Change of the checker | Verdict |
+|---|---|
+| A routed session may be closed in `RELEASE_LOCK` | **Justified.** Its effect outlasts a rollback, so the session cannot move until the request ends, and a node that leaves the primary component closes the holders of named locks. |
+| A 1213 is accepted after a child's insert was answered, if a deletion of its parent committed | **Not justified, and removed.** These inserts choose their key, so they are claims and hold the parent when they are answered; weak locks do not apply. The rule also accepted a deletion that committed only because the insert's transaction had failed. Every such 1213 is a violation now, whatever its message. |
+| A full copy is a violation only after a blip | Justified: the promise covers gaps of 8 s with the default `log_retention`, and the runs cut that to 32 MiB. |
+| Keepalives before the handshake; `lock_wait_timeout` of 1 s only around `LOCK TABLES` | They change the client, and no rule. |
+
+**The 1213s of children.** The workload had none in 1,553 simulated rounds without DDL. Beside `ALTER TABLE` it showed two bugs, both fixed: [an insert was answered after its parent's deletion](bugs/restarted-insert-misses-parent-deletion.md),
+and [a real lock cycle](bugs/parent-deletion-deadlocks-after-copy.md) at the end of a copy. Neither gave exactly the recorded combination: the first ends in "conflict", and the second fails the insert or the deletion itself.
+So **a "lock cycle" after an answered insert was not reproduced**. With both fixes, 2,772 rounds beside 2,178 changes of columns and indexes had no 1213; in 1,019 of them a second client copied the ledger, and a quarter of those had a pause or cut. Routers were not simulated.
+
+**The long waits of calls.** The copy was the wrong guess. While one was pending, 24 calls took 3 lock requests, as without it. Behind the table lock of its last step they took 5 to 77, and 23 or 24 of them were chained again afterwards.
+Starvation reproduces the symptom: with all nodes running for 50 µs in every 25 ms, 30 calls took 27 lock requests and 2.7 s. With the chain's limit of 20 ms raised to 2 s they took 3 requests and 1.6 s.
+That limit bounds the wait of other transactions, and would have to follow the round time; this is the open `starved_node_does_not_chain_calls`. That it caused the recorded waits is an inference from the load of that run.
+The first 24 calls on new tables took 16 to 20 requests even without starvation, which fits the seven waits on the cold cluster.

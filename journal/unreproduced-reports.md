@@ -64,6 +64,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - On overloaded cores, one reboot of nine nodes took over 90 s, and a benchmark had 119,473 failed requests with correct data.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
 - A routed queue worker's `COMMIT` got 1213 for a conflict on a table into which it had only inserted a generated key, while `FLUSH TABLES WITH READ LOCK` waited and one disk stalled. Without faults, 1,364 jobs beside 76 such statements all committed.
+- In the history check of release 0.4.0, 13 transactions got 1213 for a lock cycle after their insert of a child had been answered. [Two related bugs are fixed](independent-check.md#review-of-the-checker-and-of-two-findings), but neither gave that message at that point.
 
 ## Only read in the code, and not tried
 

@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,6 +179,52 @@ class ChainedCallTest {
                         .listKeys())
                 .containsExactly("11");
         assertUnitsAreSoldInOrder(2 * BUYER_COUNT);
+    }
+
+    /** The attempt to publish the copy makes the calls leave their chains, and then times out behind the open insert. */
+    @Test
+    void callsAreChainedAgainAfterTheTableLockOfACopy() {
+        cluster.executeStatement(
+                administrator, "CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, note INT) AUTO_INCREMENT 1000");
+        openSale("id = 1", "INSERT INTO ledger (note) VALUES (unit)");
+        cluster.executeScript(administrator, "BEGIN; INSERT INTO ledger (note) VALUES (0)");
+        long waitCount = getCounter(1, "row_lock_waits");
+        CompletableFuture<Response> copy =
+                cluster.openConnection(1).submitStatement("ALTER TABLE shop.ledger MODIFY note VARCHAR(9)");
+        assertThat(cluster.waitInRealTime(() -> getCounter(1, "row_lock_waits") > waitCount))
+                .isTrue();
+        long chainedCount = sumCounter("chained_writesets");
+
+        assertThat(awaitErrors(startCalls(buyers))).containsOnly(0);
+
+        assertThat(sumCounter("chained_writesets") - chainedCount).isGreaterThan(BUYER_COUNT / 2);
+        cluster.executeStatement(administrator, "COMMIT");
+        assertThat(cluster.awaitResult(copy).errorNumber()).isZero();
+        assertUnitsAreSoldInOrder(2 * BUYER_COUNT);
+    }
+
+    /** All nodes run for 50 µs in every 25 ms, which exceeds the time within which a chain starts calls. */
+    @Test
+    @ExpectedFailure(issue = "starved_node_does_not_chain_calls", message = "lock requests")
+    void callsOfAStarvedNodeShareALockRequest() {
+        openSale("id = 1", "DO 0");
+        long requestCount = sumCounter("cluster_lock_requests");
+        List<CompletableFuture<Response>> calls = startCalls(buyers);
+
+        for (int step = 0; step < 2000 && !calls.stream().allMatch(CompletableFuture::isDone); step++) {
+            List<Runnable> resumes = IntStream.range(0, SqlCluster.MEMBER_COUNT)
+                    .mapToObj(cluster::pauseNode)
+                    .toList();
+            cluster.runUntil(() -> false, Duration.ofMillis(25));
+            resumes.forEach(Runnable::run);
+            cluster.runUntil(() -> false, Duration.ofNanos(50_000));
+        }
+
+        assertThat(awaitErrors(calls)).containsOnly(0);
+        assertUnitsAreSoldInOrder(2 * BUYER_COUNT);
+        assertThat(sumCounter("cluster_lock_requests") - requestCount)
+                .as("lock requests")
+                .isLessThanOrEqualTo(BUYER_COUNT / 3);
     }
 
     /** Every buyer buys once, which makes the row contended on all nodes. */
