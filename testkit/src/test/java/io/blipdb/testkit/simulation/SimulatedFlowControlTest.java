@@ -126,7 +126,7 @@ class SimulatedFlowControlTest {
                 .toArray();
 
         assertThat(LongStream.of(latenciesMillis).average().orElseThrow()).isLessThan(100);
-        assertThat(LongStream.of(latenciesMillis).max().orElseThrow()).isLessThan(200);
+        assertThat(LongStream.of(latenciesMillis).max().orElseThrow()).isLessThan(150);
     }
 
     private static Duration measureLatencyAfterLongLag(long seed) {
