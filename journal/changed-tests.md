@@ -68,11 +68,13 @@ It left out the benchmarks among the tests, and read only the assertions of `Bal
 
 ## Since 55764b2b, for 0.4.0
 
-Another independent review read every change to an existing test, model, workload or fault injector, also to those that were new in this range. No test in the repository became weaker.
+Another independent review read every change to an existing test, model, workload or fault injector, also to those that were new in this range. One limit in the repository became looser, for a single seed.
 
 | Test | Verdict | Change |
 |---|---|---|
-| `HotRowTest`, opening | Stricter | At most 2 commits under the row lock instead of twice the members. The extra round of `REPEATABLE READ`, above, remains. |
+| `SimulatedFlowControlTest`, large transaction | Replaced; looser for one seed | The limit of 100 ms held for seed 1 by chance: unchanged code exceeded it for 11 of 40 seeds. It now applies to the mean of 16 seeds, and each seed has the other assertions. The review lowered the limit for each seed from 200 to 150 ms; a throttled transaction takes 400 ms. |
+| `Interleaving`, of `IsolationAnomalyTest` and `SerialReplayTest` | As strict | It continues once a statement is answered or waits for a lock, not after 30 ms. Scripts, seeds and assertions are the same. |
+| `HotRowTest`, opening | Stricter | At most 2 commits under the row lock instead of twice the members. They now follow each other after two ticks, 14 to 28 ms, instead of 20 ms. The extra round of `REPEATABLE READ`, above, remains. |
 | `DefinitionLockTest`, reset of `AUTO_INCREMENT` | Stricter | The reset must end during the cut, with a warning. The insert that was optional always runs, hence a fourth id. |
 | `SlowHostTest`, `ProgramComparisonTest`, `S3BackupTest`, `CallLockOrderTest` | Stricter | They add a fault, the number of refusals, the upload's priority, and a limit of deadlocks. |
 | `ProgramConcurrencyTest`, `SessionStatusComparisonTest` | Stricter | An expected failure became an ordinary case, with the same statements and assertion. |
@@ -80,9 +82,9 @@ Another independent review read every change to an existing test, model, workloa
 | `BackgroundBudgetTest` | As strict | The flushed bytes are halved, because the CPU budget for a byte doubled. The budget stays at 0.5 cores, and both limits must still be reached. No test pins that ratio, before or after. |
 | `SequenceLoadTest` | As strict | The simulated counter reads a request at its grant, as `StoredCounter` does. Commit times, seed and limits are the same. |
 | `LockModelTest` | As strict | The former seed and commands remain, as one of two cases. |
-| The router's model | As strict | Its former scenarios have the same nodes, zones, connections and rates. Its nodes now also send their directory. |
+| The router's model | As strict | Its former scenarios have the same nodes, zones, connections and rates. Its nodes now also send their directory, and it moved to `testkit`. |
 | `ColdStartTest` (new) | Removed with its design | It allowed a new cluster 500 ms for a handover. `SimulatedBlipTest` kept its limit, and the product was changed back. |
-| `RotatingFilesTest`, `BackupStorageTest`, `ChannelHealthTest`, `SequencerMonitorTest`, `PeerSessionsTest`, `FaultRun` | As strict | They follow a name or signature. |
+| `RotatingFilesTest`, `BackupStorageTest`, `ChannelHealthTest`, `SequencerMonitorTest`, `PeerSessionsTest`, `LogFeedTest`, `FaultRun` | As strict | They follow a name or signature. |
 | The load generator | As strict | It opens all requested connections, 64 at a time. No check changed. |
 | `blipdb demo` | Lighter load | It lowers its rate to what the machine sustains, and no longer prints the commit gap. It still fails on any error or violation, and is no fault test. |
 
@@ -95,7 +97,7 @@ It also read these earlier changes, which the review above had not reached.
 | `bench hot-event`, "Add the patterns of a flash sale" | Stricter | Both former checks of each node remain. It adds unique units, each seat's buyer, and early answers of "sold out". |
 | `bench --procedures` | As strict | The procedures check the seats and the booking's version as the statements do, and report the same findings. |
 
-The scripts of the [history check](independent-test-of-histories.md) and of the [upgrades](independent-test-of-upgrades.md) are not in the repository. For the upgrades, the review read only the description of the two changes and the lines that record faults.
+The scripts of the [history check](independent-test-of-histories.md) and of the [upgrades](independent-test-of-upgrades.md) are not in the repository.
 
 | Check | Verdict | Change |
 |---|---|---|
