@@ -6,8 +6,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the rows that one node returns after a run with what the clients were told. */
@@ -23,6 +25,7 @@ final class NodeVerifier {
 
     private final int[] versionBySeat;
     private final BitSet soldSeats = new BitSet();
+    private final Set<Long> unconfirmedBookingIds = new HashSet<>();
 
     NodeVerifier(RunState run, String nodeName, Statement statement) {
         this.run = run;
@@ -73,6 +76,11 @@ final class NodeVerifier {
         return Arrays.hashCode(versionBySeat);
     }
 
+    /** Returns the bookings verified so far whose COMMIT has no verdict and is visible on this node. */
+    Set<Long> getUnconfirmedBookingIds() {
+        return Set.copyOf(unconfirmedBookingIds);
+    }
+
     private void verifySeat(int eventId, ResultSet row) throws SQLException {
         int index = run.inventory().getSeatIndex(eventId, row.getInt(1));
         String takenStatus = soldSeats.get(index) ? "sold" : "held";
@@ -88,7 +96,9 @@ final class NodeVerifier {
     }
 
     private void verifyStatus(Booking booking, @Nullable BookingStatus stored) {
-        if (stored != booking.acknowledgedStatus && (stored == null || stored != booking.unconfirmedStatus)) {
+        if (stored != null && stored == booking.unconfirmedStatus) {
+            unconfirmedBookingIds.add(booking.id);
+        } else if (stored != booking.acknowledgedStatus) {
             addFinding(
                     getVersion(stored) < getVersion(booking.acknowledgedStatus)
                             ? Findings.Kind.LOST_WRITE

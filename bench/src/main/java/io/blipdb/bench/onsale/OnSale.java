@@ -8,6 +8,7 @@ import io.blipdb.bench.client.Target;
 import io.blipdb.bench.load.LoadGenerator;
 import io.blipdb.bench.load.LoadOptions;
 import io.blipdb.bench.load.LoadResult;
+import io.blipdb.bench.onsale.NodeComparison.Snapshot;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
@@ -15,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import javax.net.ssl.SSLException;
@@ -87,14 +87,7 @@ public final class OnSale implements AutoCloseable {
 
     /** Like {@link #verifyNodes(LoadResult)}, for a load whose endpoints were routers in front of {@code nodes}. */
     public OnSaleResult verifyNodes(LoadResult load, Target nodes) throws SQLException, InterruptedException {
-        int[] checksums = new int[nodes.endpoints().size()];
-        ParallelTasks.runAll(checksums.length, nodeIndex -> checksums[nodeIndex] = verifyNode(nodes, nodeIndex));
-        if (Arrays.stream(checksums).distinct().count() > 1) {
-            run.findings()
-                    .add(
-                            Findings.Kind.INCONSISTENT_ROWS,
-                            "the nodes' seat checksums differ: " + Arrays.toString(checksums));
-        }
+        NodeComparison.compareNodes(() -> verifySnapshots(nodes), run.findings());
         long bookingCount = workloads.stream()
                 .mapToLong(workload -> workload.getBookings().size())
                 .sum();
@@ -112,7 +105,13 @@ public final class OnSale implements AutoCloseable {
         generator.close();
     }
 
-    private int verifyNode(Target nodes, int nodeIndex) throws SQLException {
+    private List<Snapshot> verifySnapshots(Target nodes) throws SQLException, InterruptedException {
+        Snapshot[] snapshots = new Snapshot[nodes.endpoints().size()];
+        ParallelTasks.runAll(snapshots.length, nodeIndex -> snapshots[nodeIndex] = verifyNode(nodes, nodeIndex));
+        return List.of(snapshots);
+    }
+
+    private Snapshot verifyNode(Target nodes, int nodeIndex) throws SQLException {
         try (Connection connection = nodes.openConnection(nodeIndex);
                 Statement statement = connection.createStatement()) {
             // A commit whose client has given up can still arrive, and would appear in only the later reads.
@@ -123,7 +122,7 @@ public final class OnSale implements AutoCloseable {
             for (OnSaleWorkload workload : workloads) {
                 verifier.verifyBookings(workload.getBookings());
             }
-            return verifier.verifySeats();
+            return new Snapshot(verifier.verifySeats(), verifier.getUnconfirmedBookingIds());
         }
     }
 }
