@@ -1,11 +1,107 @@
 # Comparison with Galera and Group Replication
 
-The first five sections use 32-vCPU AMD EPYC VMs that run nothing else: five nodes with 4 cores each and 12 cores for the client.
+The first six sections use 32-vCPU AMD EPYC VMs that run nothing else: five nodes with 4 cores each and 12 cores for the client.
 Each comparison is three alternating runs of each side on one VM, each run on a new cluster. Cells list runs in order.
 "vCPU wait" is the time for which the VM's CPUs waited for the host. Throughput runs measure only 8 s, and all data fits in memory.
 
 The sections from "Method" onward are earlier measurements on five-core nodes with 7 client cores. There, a client
 utilization of 85 to 86% meant that all six of the client's threads were saturated.
+
+## Release 0.4.0
+
+Each system ran on a new cluster, in turns, three times. BlipDB's two routers share the client's 12 cores. "Steal" is the CPU time that the host withheld in a run of 110 to 160 s.
+All three systems flush at commit and give fresh reads. BlipDB is `SERIALIZABLE` with TLS between peers; the others are `REPEATABLE READ` without it. Every run passed verification.
+Group Replication answers some conflicts with error 1180, which the client counts as failed: 0 to 4 in a load, also without faults. No other request failed.
+
+```sh
+o='--rounds 1 --round-trip 2 --warmup 3 --duration 8 --rate 700 --blips NODE_ISOLATION=3,PAUSE=8' w=onsale:1024 p=onsale_procedures
+./blipdb compare $o --systems galera --workloads onsale:32,onsale:256,blip
+./blipdb compare $o --systems blipdb --workloads $w,$w,$w,onsale:32,$p:1024,$p:1024,$p:32,blip    # on loopback, one $p:1024
+./blipdb compare $o --systems group_replication --workloads onsale:32,onsale:128,blip
+./blipdb compare $o --systems blipdb --routers 2 --workloads $w,$w,$w,onsale:32,blip
+```
+
+The last occurrence of a workload counts. BlipDB's JVMs were then 35 s old and still gaining, so its saturated rate understates warm nodes.
+**Before `32f8d1e8`, `onsale:32` opened 24 connections a node**, for every system and also in earlier entries, since the client's 12 threads dropped the remainder.
+
+### Tuning the peers
+
+One run of 4 s each at 2 ms. The hosts' steal differs too much to attribute the differences to the settings with confidence.
+
+| Settings | 24 connections | 120 or 252 | 384 or 504 | Steal, s |
+|---|--:|--:|--:|--:|
+| Group Replication as before | 1,195 | 1,295 | 1,241 | 182 |
+| **64 appliers, minimal row images, no instruments, no log writer threads** | 1,360 | 1,900 | 1,920 | 3 |
+| The same with 16 appliers and `poll_spin_loops = 10000` | 1,130 | 1,422 | 1,084 | 34 |
+| Galera with send windows of 4 and 2 | 2,245 | 3,550 | 3,325 | 36 |
+| **With 512** | 3,094 | 3,646 | 3,453 | 2 |
+
+### Throughput
+
+Transactions a second, with the median write p99 in ms. Saturation is 1,020 connections a node for BlipDB, 252 for Galera and 120 for Group Replication.
+
+| | System | 24 connections a node | Saturated | Steal, s |
+|---|---|--:|--:|--:|
+| Loopback, `3aa259ff` | BlipDB | 7,037 / 8,166 / 7,150 (17) | 15,987 / 19,066 / 16,564 (275) | 92 / 3 / 57 |
+| | Through routers | 6,179 / 5,951 / 3,742 (28) | 18,499 / 17,814 / 8,955 (314) | 4 / 4 / 279 |
+| | As procedures | 9,259 / 12,565 / 10,920 (8) | 19,171 / 28,417 / 21,829 (151) | 92 / 3 / 57 |
+| | Galera | 3,012 / 3,210 / 3,083 (20) | 3,547 / 3,577 / 3,437 (137) | 3 / 6 / 21 |
+| | Group Replication | 1,311 / 1,341 / 1,573 (39) | 1,573 / 1,874 / 1,869 (173) | 46 / 39 / 8 |
+| 2 ms, `fbc62c17` | BlipDB | 1,860 / 2,679 / 2,856 (58) | 12,561 / 16,189 / 18,225 (285) | 370 / 127 / 5 |
+| | Through routers | 2,349 / 2,510 / 2,597 (41) | 14,869 / 13,416 / 16,941 (419) | 68 / 118 / 2 |
+| | As procedures | 3,102 / 3,287 / 3,342 (15) | 19,341 / 25,471 / 26,710 (99) | 370 / 127 / 5 |
+| | Galera | 2,273 / 3,092 / 2,890 (19) | 3,160 / 3,818 / 3,743 (124) | 121 / 7 / 3 |
+| | Group Replication | 579 / 941 / 1,188 (62) | 1,561 / 1,464 / 1,874 (194) | 218 / 109 / 13 |
+
+| 2 ms and 32 connections a node, `350ef080` | Transactions a second | Steal in 77 s |
+|---|--:|--:|
+| BlipDB | 3,310 / 1,342 / 3,325 (37) | 108 / 176 / 134 |
+| As procedures | 4,803 / 3,376 / 5,212 (21) | 108 / 176 / 134 |
+| Galera | 2,460 / 3,164 / 2,382 (31) | 29 / 4 / 52 |
+
+**Twice Galera's rate at 2 ms with 32 connections is missed**: 1.35 times its median, and 1.05 times its quiet run. Latency binds there, since the nodes use 11 or 12 of their 20 cores.
+Saturated, procedures reach the target of 1.5 times the interactive rate at 2 ms (1.54 / 1.57 / 1.47), and **miss it on loopback** (1.20 / 1.49 / 1.32). They ran later in the same JVMs, which favors them.
+
+### Blips
+
+The same clusters at 700 writes a second, which Group Replication holds. Cells are the blip p99 in ms. The peers' unaffected nodes kept 0 to 3% of their rate, and their p99 is within 2% of that of all clients.
+`docs/blip.svg` shows the second round on loopback.
+
+| | Clients | 3 s isolation | 8 s pause |
+|---|---|--:|--:|
+| Loopback | BlipDB through routers, all | 17 / 15 / 17 | 15 / 14 / 18 |
+| | Direct, unaffected nodes | 17 / 12 / 15 | 14 / 12 / 11 |
+| | Direct, all | 2,544 / 2,556 / 2,525 | 7,692 / 7,602 / 7,594 |
+| | Galera, all | 4,526 / 4,784 / 4,489 | 8,765 / 7,954 / 8,716 |
+| | Group Replication, all | 3,090 / 3,111 / 3,097 | 8,237 / 8,577 / 8,905 |
+| 2 ms | BlipDB through routers, all | 32 / 32 / 30 | 43 / 29 / 29 |
+| | Direct, unaffected nodes | 34 / 28 / 28 | 79 / 29 / 26 |
+| | Direct, all | 2,550 / 2,580 / 2,673 | 7,684 / 7,639 / 7,700 |
+| | Galera, all | 5,349 / 4,874 / 4,094 | 11,354 / 8,692 / 7,959 |
+| | Group Replication, all | 3,103 / 3,166 / 3,174 | 8,016 / 8,774 / 8,798 |
+
+In one run of `350ef080` through routers at 2 ms and 9,000 a second, 59% of that cluster's capacity, the blip p99 was **337** for an 8 s pause of the sequencer. For 3 s it was 245, 166 and 134 with its node,
+zone and host isolated, 172 with a one-way cut, and 85 while it flapped.
+
+### Calls that lock one row
+
+`bench hot-event --patterns LOCKING_CALL` for 3 s at `04ee00ff`, on five nodes 1 ms apart, in turns with one MySQL 8.4 on four cores. Steal was 6 s. The target of four times MySQL is met against its defaults only.
+
+| Connections | BlipDB | MySQL | Without a binary log |
+|--:|--:|--:|--:|
+| 160 | 5,485 / 6,468 / 6,749 | 497 / 668 / 772 | 873 / 1,922 / 1,798 |
+| 50 | 2,883 / 3,211 / 3,345 | 532 / 763 / 729 | 1,864 / 2,051 / 1,861 |
+
+### Against 0.3.0 on two cores a node
+
+Three routers, 4,500 connections, 30 s of warm-up and 15 s measured. **No gain shows**: the only quiet pair is equal. The new release was still compiling, on 1.6 of its 10 cores, so warm nodes may differ.
+
+| | `6f7dd3b3` | `ec15acb1` |
+|---|--:|--:|
+| Transactions a second | 4,355 / 11,348 / 13,453 | 7,560 / 8,141 / 13,485 |
+| The nodes' CPU time for each, µs | 1,745 / 781 / 673 | 1,203 / 1,122 / 721 |
+| Of that, the optimizing compiler | 215 / 48 / 17 | 204 / 201 / 121 |
+| Steal, s | 724 / 256 / 5 | 431 / 372 / 1 |
 
 ## Against Galera at `1c985c83`
 
