@@ -194,3 +194,24 @@ They showed [heap growth](cold-nodes.md).
 ## Question for the last run
 
 What are the release's figures on five machines: its capacity in three runs, directly and with a zone down, and the blip p99 of every fault that leaves a quorum? One machine gives five nodes only half of their cores.
+
+## Last run
+
+7ace8634, and 350ef080 for the last matrix. [The manual](../docs/performance.md) has the figures. At any time one to three of the five hosts withheld 2 to 5 cores of their node, and which ones changed every few minutes.
+
+| Second closed loop, 28,344/s | Floor | The four that served | The starved one |
+|---|--:|--:|--:|
+| Barrier: queue, round and commit position, ms | 2 | 8.4 to 10.2 | 600 |
+| Barrier: apply | 0.1 | 5.1 to 8.4 | 12,500 |
+| Until the event loop continues | 0 | 3.6 to 4.9 | |
+| Cores computing in the node | | 3.9 to 4.4 | 2.3 |
+| Cores withheld | | 0.1 to 1.0 | 4.6 |
+| Cores idle | | 1.6 to 1.8 | 0.9 |
+| The nodes' CPU time for a transaction, µs | 240 | 674 over all five | |
+
+So four nodes committed 28,000 to 30,400 a second, where five had committed as many in the fourth run on other processors. That is 3.3 times the limit's time. The obstacles above stand.
+
+- **The first matrix was a mistake of sizing.** 20,000/s was two thirds of the capacity ten minutes earlier, but an open loop never recovers from a client whose own host withholds five cores, and one client is a tenth of all requests.
+- At 12,000/s the median write took 112 ms, against a floor of 22. A blip's p99 is mostly that latency with one more node missing: a quorum of three must then include a starved node. Star and chain, which force traffic through one node, were worst.
+- Five blips at 12,000/s a quarter of an hour earlier, with 5 withheld cores instead of 9, had a p99 of 303 and 297 ms for the pauses, 221 and 190 for the hosts' isolation, and 268 for the sequencer's zone.
+- The direct run's verification reported different seat checksums on eight of ten clients. Its snapshots raced with abandoned commits that a starved node still delivered. That was reproduced on one machine, where the quiet nodes were equal; these nodes' data was gone by then.
