@@ -1,6 +1,6 @@
-# Two lock tests race with real time
+# Lock tests race with real time
 
-**Found by** CI at a load average of 175. Both failures were in the tests, and no answer was wrong.
+**Found by** CI at a load average of 175. The failures were in the tests, and no answer was wrong.
 
 **`IsolationAnomalyTest`.** `G2_DESPITE_RANGE_LOCKS` did not occur at `READ COMMITTED`. `Interleaving` took a statement without an answer after 30 ms to be waiting for a lock,
 so the other transaction could commit before a slow read. A delay of 300 ms before that read reproduced it. `Interleaving` now continues only after the answer,
@@ -17,3 +17,26 @@ or once `data_lock_waits` lists the connection, and passes with that delay.
 Without the exchange of a counter's first use between the nodes, the test needs 5 commits and fails.
 
 **Not tried.** `hasRunningTask` could count `BLOCKED` threads, for all tests. The simulation would then hang if the monitor's owner awaits a future, which needs checking first.
+
+## Tests that overtake a request which nobody awaits
+
+**`CrossNodeLockTest.writeWithoutALockRequestLocksItsParentAndItsIndexEntries`** failed once in CI: the `DELETE` of a parent succeeded directly after the answer to its child's `INSERT`.
+The test predates [weak locks](../../docs/locks.md#weak-locks), which exclude one round later. Real threads in the setup change the random delays that the two requests get.
+
+| Repetitions in new clusters | Overtaken |
+|---|---|
+| The failed case | 5 of 2,514 |
+| Both cases, with random nodes and tick phases | 12 of 1,652 |
+| The same after one round of 4 ms | 0 of 4,958 |
+
+The suspicion that the lock is sometimes not taken was wrong: every repetition made one weak request, and in all 17 failures it was the next lock entry after the other statement's.
+The writer's `COMMIT` then waited. It got 1213 if the deletion committed, and succeeded otherwise. No row was left without its parent.
+
+A delay of 2 ms before each weak request fails both cases. In the 42 interleaving test classes with transactions it found three more tests. All four now call
+`SqlCluster.runLogRound`, and pass with that delay, also if it applies to partial releases too.
+
+- `ParentLockTest.lockOfAParentWaitsForItsUncommittedChild` has the same race in its case with a generated key.
+- `UndoneInsertTest.rollbackToASavepointReleasesTheLocksOfAnInsert` and `HotCounterTest.insertThatWasUndoneAfterASaleExcludesOnlyInserts` overtake the release of `ROLLBACK TO SAVEPOINT`.
+
+**Open.** Unlike `ROLLBACK`, that statement does not await its release. Without any added delay, a `NOWAIT` read on another node got 3572 in 16 of 1,996 repetitions.
+This is the known issue `savepoint_rollback_releases_late`, with an expected failure in `UndoneInsertTest`. No fix was tried.

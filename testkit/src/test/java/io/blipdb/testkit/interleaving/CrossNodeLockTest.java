@@ -165,6 +165,7 @@ class CrossNodeLockTest {
                 INSERT INTO ticket VALUES (1, 1, 0);
                 BEGIN;
                 """ + write);
+        cluster.runLogRound();
         cluster.executeStatement(second, "BEGIN");
 
         assertThat(tryStatement(second, otherStatement).errorNumber())

@@ -59,6 +59,7 @@ class HotCounterTest {
         String insert = "INSERT INTO d.stock VALUES (5, 0)";
         cluster.executeScript(first, "ROLLBACK; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN");
         cluster.executeScript(first, formatSale(1) + "; SAVEPOINT s; " + insert + "; ROLLBACK TO s");
+        cluster.runLogRound();
 
         assertThat(cluster.tryStatement(second, "SELECT id FROM d.stock WHERE id > 2 FOR UPDATE NOWAIT"))
                 .isZero();

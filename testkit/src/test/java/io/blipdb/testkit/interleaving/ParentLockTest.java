@@ -45,13 +45,16 @@ class ParentLockTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            READ COMMITTED  | INSERT INTO booking VALUES (1, 1)         | id = 1
-            READ COMMITTED  | INSERT INTO booking (event_id) VALUES (1) | remaining > 0
-            REPEATABLE READ | UPDATE booking SET event_id = 1           | code = 1
-            SERIALIZABLE    | INSERT INTO booking VALUES (1, 1)         | id < 5
+            READ COMMITTED  | INSERT INTO booking VALUES (1, 1)         | id = 1        | false
+            READ COMMITTED  | INSERT INTO booking (event_id) VALUES (1) | remaining > 0 | true
+            REPEATABLE READ | UPDATE booking SET event_id = 1           | code = 1      | false
+            SERIALIZABLE    | INSERT INTO booking VALUES (1, 1)         | id < 5        | false
             """)
-    void lockOfAParentWaitsForItsUncommittedChild(String level, String write, String condition) {
+    void lockOfAParentWaitsForItsUncommittedChild(String level, String write, String condition, boolean isWeakLock) {
         cluster.executeScript(writer, "BEGIN; " + write);
+        if (isWeakLock) {
+            cluster.runLogRound();
+        }
         cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN");
         CompletableFuture<Response> read =
                 cluster.startStatement(reader, "SELECT * FROM event WHERE " + condition + " FOR UPDATE");

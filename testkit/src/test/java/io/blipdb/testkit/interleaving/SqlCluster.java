@@ -196,6 +196,11 @@ final class SqlCluster implements AutoCloseable {
                 .map(SimulatedNode::getProcess)
                 .collect(Collectors.toMap(Function.identity(), NodeProcess::getTickCount));
         initialCounts.forEach((process, count) -> runUntil(() -> process.getTickCount() > count, TIMEOUT));
+        runLogRound();
+    }
+
+    /** Runs for one round through the log, after which a weak lock or a release that no statement awaits has taken effect. */
+    void runLogRound() {
         runUntil(() -> false, LOG_ROUND_TIME);
     }
 

@@ -2,6 +2,8 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,11 +55,28 @@ class UndoneInsertTest {
                 first,
                 "SET transaction_isolation = '%s'; BEGIN; INSERT INTO event VALUES (30); %s"
                         .formatted(level, UNDONE_INSERT));
+        cluster.runLogRound();
 
         assertThat(cluster.tryStatement(second, sql)).isZero();
 
         cluster.executeScript(second, "COMMIT");
         assertThat(cluster.tryStatement(first, "COMMIT")).isZero();
+    }
+
+    /** The writer's node is cut off, so the read precedes the release unless the rollback awaits it. */
+    @Test
+    @ExpectedFailure(issue = "savepoint_rollback_releases_late", message = "the error of NOWAIT.*but was: 3572")
+    void rollbackToASavepointIsAnsweredAfterItsRelease() {
+        cluster.executeScript(first, "BEGIN; INSERT INTO audit VALUES (1); SAVEPOINT s; INSERT INTO event VALUES (30)");
+        Runnable repair = cluster.isolateNode(0);
+        CompletableFuture<Response> read = first.submitStatement("ROLLBACK TO s")
+                .thenCompose(_ -> second.submitStatement("SELECT * FROM event FOR UPDATE NOWAIT"));
+        cluster.runInRealTime(read::isDone, Duration.ofMillis(400));
+        repair.run();
+
+        assertThat(cluster.awaitResult(read).errorNumber())
+                .as("the error of NOWAIT")
+                .isZero();
     }
 
     /** As in MySQL at REPEATABLE READ. */
