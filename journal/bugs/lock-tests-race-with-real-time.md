@@ -40,3 +40,10 @@ A delay of 2 ms before each weak request fails both cases. In the 42 interleavin
 
 **Open.** Unlike `ROLLBACK`, that statement does not await its release. Without any added delay, a `NOWAIT` read on another node got 3572 in 16 of 1,996 repetitions.
 This is the known issue `savepoint_rollback_releases_late`, with an expected failure in `UndoneInsertTest`. No fix was tried.
+
+## The start of a sale in `HotRowPauseTest`
+
+On a busy machine the usual rate was 7 sales a second, the first second of a pause had 3, and all later ones about 110. The test warmed up for one virtual second, which passes while real threads plan statements and reserve the first generated ids.
+In 548 starts on overloaded cores, 14 sold under 15 in that second. In most of those the `INSERT` took about 1 s of it, holding the row, and some had answered nothing yet. The failure itself did not recur in 75 runs.
+
+The test now warms up until 300 sales have committed, and passed 66 runs beside those. Its baseline is then always the full rate, and its limit of failures counts only the later sales, so it is stricter.

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HotRowPauseTest {
     private static final int NODE_COUNT = 5;
     private static final int BUYER_COUNT = 30;
+    private static final int WARM_UP_SALE_COUNT = 300;
     private static final int STOCK = 1_000_000;
     private static final String LOAD = "SELECT remaining FROM events WHERE id = 1";
     private static final String DECREMENT =
@@ -60,8 +61,10 @@ class HotRowPauseTest {
             router.executeRequest(buyer, "USE shop; SET transaction_isolation = '" + level + "'");
             runStatements(buyer, statements, 0);
         }
-        cluster.runFor(Duration.ofSeconds(1));
+        // Planning and the first reservations of generated ids take real time, during which virtual time passes.
+        cluster.waitUntil(() -> saleCount >= WARM_UP_SALE_COUNT, () -> WARM_UP_SALE_COUNT + " sales have committed");
         failures.clear();
+        int warmUpSaleCount = saleCount;
         int usualRate = countSalesOfSecond();
 
         List<Integer> rates = new ArrayList<>();
@@ -76,7 +79,9 @@ class HotRowPauseTest {
         isOpen = false;
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(rates).allMatch(rate -> rate > usualRate / 2, "more than half of " + usualRate);
-        assertThat(failures).hasSizeLessThan(saleCount / 100).allMatch(failure -> failure.errorNumber() == 1213);
+        assertThat(failures)
+                .hasSizeLessThan((saleCount - warmUpSaleCount) / 100)
+                .allMatch(failure -> failure.errorNumber() == 1213);
         assertThat(router.executeRequest(administrator, "SELECT COUNT(*) FROM orders"))
                 .containsExactly(Integer.toString(saleCount));
         assertThat(router.executeRequest(administrator, LOAD))
