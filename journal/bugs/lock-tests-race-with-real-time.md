@@ -41,6 +41,8 @@ A delay of 2 ms before each weak request fails both cases. In the 42 interleavin
 **Open.** Unlike `ROLLBACK`, that statement does not await its release. Without any added delay, a `NOWAIT` read on another node got 3572 in 16 of 1,996 repetitions.
 This is the known issue `savepoint_rollback_releases_late`, with an expected failure in `UndoneInsertTest`. No fix was tried.
 
+An independent review found that the waits after `ROLLBACK TO SAVEPOINT` in `UndoneInsertTest` and `HotCounterTest` make room for a bug of the product, `savepoint_rollback_releases_late`, not for a race of the tests. Remove them with its fix.
+
 ## The start of a sale in `HotRowPauseTest`
 
 On a busy machine the usual rate was 7 sales a second, the first second of a pause had 3, and all later ones about 110. The test warmed up for one virtual second, which passes while real threads plan statements and reserve the first generated ids.

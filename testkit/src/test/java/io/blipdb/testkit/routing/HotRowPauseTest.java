@@ -63,6 +63,7 @@ class HotRowPauseTest {
         }
         // Planning and the first reservations of generated ids take real time, during which virtual time passes.
         cluster.waitUntil(() -> saleCount >= WARM_UP_SALE_COUNT, () -> WARM_UP_SALE_COUNT + " sales have committed");
+        assertThat(failures).allMatch(failure -> failure.errorNumber() == 1213);
         failures.clear();
         int warmUpSaleCount = saleCount;
         int usualRate = countSalesOfSecond();
