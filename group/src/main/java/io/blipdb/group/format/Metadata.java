@@ -9,20 +9,24 @@ import java.nio.ByteBuffer;
  *
  * @param generation increases, within an incarnation, at each start that no witness confirms. A witness confirms only
  *     its own generation. Releases up to 0.2.0 ignore the field.
+ * @param isRefilled whether the log was empty, damaged or rolled back after the last promotion or forced recovery of this
+ *     disk. Releases up to 0.4.0 ignore the field.
  */
-public record Metadata(long clusterId, int memberId, long incarnation, long promisedEpoch, long generation) {
+public record Metadata(
+        long clusterId, int memberId, long incarnation, long promisedEpoch, long generation, boolean isRefilled) {
     public static final long FIRST_GENERATION = 1;
 
     private static final byte VERSION = 1;
 
     public byte[] encode() {
-        ByteBuffer target = ByteBuffer.allocate(2 + 4 * Long.BYTES);
+        ByteBuffer target = ByteBuffer.allocate(3 + 4 * Long.BYTES);
         target.put(VERSION)
                 .putLong(clusterId)
                 .put((byte) memberId)
                 .putLong(incarnation)
                 .putLong(promisedEpoch)
-                .putLong(generation);
+                .putLong(generation)
+                .put((byte) (isRefilled ? 1 : 0));
         return target.array();
     }
 
@@ -31,7 +35,7 @@ public record Metadata(long clusterId, int memberId, long incarnation, long prom
      */
     public static Metadata decode(byte[] encoded, int localId) {
         if (encoded.length == 0) {
-            return new Metadata(Membership.NO_CLUSTER, localId, 0, 0, FIRST_GENERATION);
+            return new Metadata(Membership.NO_CLUSTER, localId, 0, 0, FIRST_GENERATION, true);
         }
         ByteBuffer source = ByteBuffer.wrap(encoded);
         int version = source.get();
@@ -41,6 +45,7 @@ public record Metadata(long clusterId, int memberId, long incarnation, long prom
                 source.get(),
                 source.getLong(),
                 source.getLong(),
-                source.hasRemaining() ? source.getLong() : FIRST_GENERATION);
+                source.hasRemaining() ? source.getLong() : FIRST_GENERATION,
+                source.hasRemaining() && source.get() != 0);
     }
 }

@@ -327,14 +327,16 @@ public final class Peers {
 
     /**
      * The presence of all members proves nothing by itself, because their list may be outdated and an empty disk is no
-     * evidence. It suffices to found a cluster, after a forced recovery, and if the whole cluster was moved.
+     * evidence. It suffices to found a cluster, after a forced recovery, and if the whole cluster was moved. A refilled log
+     * may end before votes that were assigned long ago, so only the disk that was recovered or promoted assigns the first ones.
      */
     private boolean mayAssignVotes(Membership membership) {
         if (membership.clusterId() == Membership.NO_CLUSTER) {
             return mayFoundCluster();
         }
         return membership.isUnanimous(voter -> voter.incarnation() == Voter.UNASSIGNED_INCARNATION
-                || (!isCurrent(voter) && (peersById[voter.memberId()].getIncarnation() & Voter.COPIED_LOG_BIT) != 0));
+                ? !replica.isRefilled()
+                : !isCurrent(voter) && (peersById[voter.memberId()].getIncarnation() & Voter.COPIED_LOG_BIT) != 0);
     }
 
     private boolean satisfies(Voter voter, Predicate<Peer> condition) {

@@ -12,6 +12,7 @@ import io.blipdb.group.format.Metadata;
 import io.blipdb.group.format.Payloads;
 import io.blipdb.group.format.ResumePoint;
 import io.blipdb.group.format.Role;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterHistory;
 import io.blipdb.group.log.DiscardedFile;
 import io.blipdb.group.log.Log;
@@ -72,6 +73,11 @@ public final class Replica {
 
     public long getGeneration() {
         return metadata.generation();
+    }
+
+    /** See {@link Metadata#isRefilled}. */
+    boolean isRefilled() {
+        return metadata.isRefilled();
     }
 
     public long getPromisedEpoch() {
@@ -165,9 +171,8 @@ public final class Replica {
 
     /** Gives up the vote of the current incarnation. The new one has reported nothing, so it is confirmed. */
     public void assignIncarnation(long incarnation) {
-        writeMetadata(metadata.clusterId(), incarnation, metadata.promisedEpoch(), Metadata.FIRST_GENERATION);
-        durability.announceIncarnation(incarnation);
-        abandonClaim();
+        boolean isRefilled = metadata.isRefilled() || (incarnation & Voter.COPIED_LOG_BIT) == 0;
+        startIncarnation(metadata.clusterId(), metadata.memberId(), incarnation, isRefilled);
     }
 
     /** Takes a generation that exceeds {@code baseGeneration} by a step derived from {@code randomId}. */
@@ -287,8 +292,13 @@ public final class Replica {
 
     /** Turns the log of a standby into that of a member of another cluster, in one write. */
     void adoptMemberIdentity(long clusterId, int memberId, long incarnation) {
-        metadata = new Metadata(clusterId, memberId, incarnation, getPromisedEpoch(), Metadata.FIRST_GENERATION);
-        assignIncarnation(incarnation);
+        startIncarnation(clusterId, memberId, incarnation, false);
+    }
+
+    /** Makes the log the beginning of the cluster {@code clusterId}, on an operator's order. */
+    void adoptForcedCluster(long clusterId) {
+        writeMetadata(new Metadata(
+                clusterId, metadata.memberId(), getIncarnation(), getPromisedEpoch(), getGeneration(), false));
     }
 
     /** Records that no witness says which of the entries after the commit position were committed. */
@@ -326,7 +336,19 @@ public final class Replica {
     }
 
     private void writeMetadata(long clusterId, long incarnation, long promisedEpoch, long generation) {
-        metadata = new Metadata(clusterId, metadata.memberId(), incarnation, promisedEpoch, generation);
+        writeMetadata(new Metadata(
+                clusterId, metadata.memberId(), incarnation, promisedEpoch, generation, metadata.isRefilled()));
+    }
+
+    private void startIncarnation(long clusterId, int memberId, long incarnation, boolean isRefilled) {
+        writeMetadata(new Metadata(
+                clusterId, memberId, incarnation, getPromisedEpoch(), Metadata.FIRST_GENERATION, isRefilled));
+        durability.announceIncarnation(incarnation);
+        abandonClaim();
+    }
+
+    private void writeMetadata(Metadata newMetadata) {
+        metadata = newMetadata;
         log.writeMetadata(metadata.encode());
         durability.markDirty();
     }

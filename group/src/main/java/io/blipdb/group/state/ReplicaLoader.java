@@ -203,7 +203,7 @@ final class ReplicaLoader {
         Membership unformed = replica.getMembership().createSuccessor(clusterId, config.members());
         replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
-        replica.assignClusterId(clusterId);
+        replica.adoptForcedCluster(clusterId);
         replica.confirmDisk();
         // No entry up to the store's seqno is delivered, so the new cluster's entries must follow it.
         while (log.getLastSeqno() < seqno) {

@@ -9,6 +9,8 @@ import io.blipdb.group.Member;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
+import io.blipdb.testkit.simulation.workload.Operation;
+import io.blipdb.testkit.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,55 @@ class SimulatedStandbyTest {
             test.simulation.awaitCommits();
             members.forEach(SimulatedNode::losePower);
             members.forEach(node -> startPromoted(test, node));
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void replacedDiskDoesNotRepeatThePromotion() {
+        try (var test = new ScriptedCluster(1)) {
+            List<SimulatedNode> standbys = addStandbys(test, 1);
+            // Large writesets make the catch-up take many batches.
+            test.simulation.getWorkload().stop();
+            test.simulation.getWorkload().start(new Workload.Profile(50, List.of(Operation.Kind.INSERT), 1, 0));
+            test.runForMillis(5000);
+            long formerSeqno = test.getStatus().committedSeqno();
+            SimulatedNode promoted = moveToMembers(test, standbys).getFirst();
+            List<Member> fileMembers = test.cluster.findConfiguredMembers();
+            test.cluster.startPromotedNode(promoted, fileMembers);
+            test.simulation.awaitCondition("the promoted member serves", promoted::isPrimary);
+            test.addMembers(2, true);
+            test.simulation.awaitCondition("all members serve", test.cluster::areAllPrimary);
+
+            promoted.losePower();
+            promoted.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+            test.cluster.startPromotedNode(promoted, fileMembers);
+            test.simulation.awaitCondition(
+                    "the catch-up has begun", () -> promoted.getStatus().appliedSeqno() > 0);
+            Runnable repair = test.network.isolateNode(promoted);
+            test.runForMillis(1000);
+            assertThat(promoted.getStatus().appliedSeqno()).isLessThan(formerSeqno);
+            promoted.kill();
+            test.cluster.startPromotedNode(promoted, fileMembers);
+            test.runForMillis(20_000);
+
+            assertThat(promoted.isPrimary()).isFalse();
+            repair.run();
+            test.startLoad();
+            test.verifyRecovery();
+        }
+    }
+
+    @Test
+    void standbyWithAnEmptyDiskTakesPartInThePromotion() {
+        try (var test = new ScriptedCluster(3)) {
+            List<SimulatedNode> members = moveToMembers(test, addStandbys(test, 3));
+            members.getLast().replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+
+            members.forEach(node -> startPromoted(test, node));
+
+            test.simulation.awaitCondition("the promoted cluster serves", test.cluster::areAllPrimary);
+            test.startLoad();
             test.verifyRecovery();
         }
     }
