@@ -1,5 +1,10 @@
 package io.blipdb.testkit.operations;
 
+import io.blipdb.server.local.FreePorts;
+import io.blipdb.server.config.NodeConfig;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.HashMap;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.runProcess;
 import static io.blipdb.testkit.operations.Operator.waitUntil;
@@ -95,6 +100,38 @@ class DataDirectoryTest {
             assertThat(executeSql(node, "SELECT body FROM shop.note ORDER BY body"))
                     .containsExactly("archived", "Straße");
             assertFixtureIsWhole(archive, node);
+        }
+    }
+
+    /** Stored programs, replicas and standbys began with release 0.4.0. */
+    static List<Path> listFixturesWithPromotedCluster() {
+        return listFixtures().stream()
+                .filter(path -> !path.getFileName().toString().matches("0\\.[123]\\..*"))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixturesWithPromotedCluster")
+    void promotedClusterOfEveryReleaseOpensWithItsReplicaAndPrograms(Path archive) throws Exception {
+        extractFixture(archive, directory, "promoted");
+        configureNodes(directory.resolve("promoted"));
+        try (LocalCluster cluster = LocalCluster.open(directory.resolve("promoted"))) {
+            LocalNode replica = cluster.getNode("replica1");
+            cluster.start();
+
+            try (Connection clerk = openClerkConnection(replica)) {
+                executeSql(clerk, "CALL shop.join_waitlist('Barbara')");
+            }
+            for (LocalNode node : cluster.getAllNodes()) {
+                assertThat(executeSql(node, "SELECT body FROM shop.note ORDER BY body"))
+                        .containsExactly("archived", "promoted", "Straße");
+                assertThat(executeSql(node, "SELECT * FROM shop.waitlist WHERE id > 2"))
+                        .containsExactly("3", "Barbara ✓", "Opéra");
+                assertThat(executeSql(node, "SHOW STATUS LIKE 'blipdb_snapshot_transfers'"))
+                        .contains("0");
+            }
+            assertFixtureIsWhole(archive, replica);
+            Operator.runBlipDb(0, "verify", Operator.formatConfigOption(cluster.getNode("standby1")));
         }
     }
 
@@ -213,10 +250,29 @@ class DataDirectoryTest {
                 .containsExactly("2", "3", "4", "1");
         executeSql(node, "INSERT INTO shop.sale (venue, quantity) VALUES ('musikverein', 9)");
         executeSql(node, "DELETE FROM shop.venue WHERE name = 'Opéra'");
-        try (Connection clerk = DriverManager.getConnection(
-                "jdbc:mysql://" + node.getMember().getSqlAddress(), "clerk", "clerk-password")) {
+        try (Connection clerk = openClerkConnection(node)) {
             assertThat(executeSql(clerk, "SELECT quantity FROM shop.sale ORDER BY id"))
                     .containsExactly("3", "9");
+        }
+    }
+
+    private static Connection openClerkConnection(LocalNode node) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + node.getMember().getSqlAddress(), "clerk", "clerk-password");
+    }
+
+    /** Gives the nodes free ports, the root password of these tests, and no warm-up. */
+    private static void configureNodes(Path clusterDirectory) throws IOException {
+        Map<String, String> newPortsByOldPort = new HashMap<>();
+        Pattern portPattern = Pattern.compile("(?<=_port = )\\d+");
+        for (Path nodeDirectory : Directories.listEntries(clusterDirectory)) {
+            Path file = nodeDirectory.resolve(NodeConfig.FILE_NAME);
+            String text = Files.readString(file).replaceAll("#?warm_up_timeout = .*", "warm_up_timeout = \"0s\"");
+            Files.writeString(nodeDirectory.resolve("root-password"), Operator.ROOT_PASSWORD);
+            for (MatchResult port : portPattern.matcher(text).results().toList()) {
+                newPortsByOldPort.putIfAbsent(port.group(), Integer.toString(FreePorts.findPort()));
+            }
+            Files.writeString(file, portPattern.matcher(text).replaceAll(port -> newPortsByOldPort.get(port.group())));
         }
     }
 
