@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * sort keys of collations. A release that changes any of these adds a version, and keeps the earlier behavior until the
  * log records the new one. See journal/cluster-version.md.
  *
- * <p>A log has version 1, 3, 4 or 5. Release 0.1.0 advertises 1 to 2, and its log says 1.
+ * <p>A log has version 1, 3, 4, 5 or 6. Release 0.1.0 advertises 1 to 2, and its log says 1.
  */
 public record VersionRange(int oldest, int newest) {
     /** The version in the log of release 0.1.0. */
@@ -22,13 +22,16 @@ public record VersionRange(int oldest, int newest) {
     /** The version of release 0.3.0. */
     public static final int VERSION_4 = 4;
 
+    /** The version of release 0.4.0. */
     public static final int VERSION_5 = 5;
 
+    public static final int VERSION_6 = 6;
+
     /** The only version at which a node of this release serves clients. */
-    public static final int CURRENT_VERSION = VERSION_5;
+    public static final int CURRENT_VERSION = VERSION_6;
 
     /** A peer must support this version or a later one. Data of earlier versions opens only after a stop of all members. */
-    public static final int OLDEST_PEER_VERSION = VERSION_4;
+    public static final int OLDEST_PEER_VERSION = VERSION_5;
 
     /** The versions of this release. */
     public static final VersionRange SUPPORTED = new VersionRange(VERSION_1, CURRENT_VERSION);

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the log to the lock table of its cluster version. Below the version of this release that is a
+ * Passes the log to the lock table of its cluster version. Below version 5 that is a
  * {@link ReleasedLockTable}, and the table of the {@link LockManager} stays empty. The apply thread owns it.
  */
 final class VersionedLocks {
@@ -36,19 +36,23 @@ final class VersionedLocks {
 
     /** Replaces the table at a start or after a full copy. */
     void installTable(byte[] encodedTable, int clusterVersion) {
-        boolean isCurrent = clusterVersion == VersionRange.CURRENT_VERSION;
-        releasedTable = isCurrent ? null : new ReleasedLockTable(encodedTable, clusterVersion);
-        manager.installTable(isCurrent ? encodedTable : new byte[0]);
+        boolean isReleased = clusterVersion < VersionRange.VERSION_5;
+        releasedTable = isReleased ? new ReleasedLockTable(encodedTable, clusterVersion) : null;
+        manager.installTable(isReleased ? new byte[0] : encodedTable);
+        manager.setClusterVersion(clusterVersion);
     }
 
     /** The version only decreases at the first entry of a cluster, where no lock is in use. */
     void applyVersion(int clusterVersion) {
-        if (releasedTable != null && clusterVersion == VersionRange.CURRENT_VERSION) {
+        if (clusterVersion < VersionRange.VERSION_5) {
+            installTable(releasedTable == null ? new byte[0] : releasedTable.encode(), clusterVersion);
+            return;
+        }
+        if (releasedTable != null) {
             manager.installHolders(releasedTable.convertHolders());
             releasedTable = null;
-        } else {
-            installTable(releasedTable == null ? new byte[0] : releasedTable.encode(), clusterVersion);
         }
+        manager.setClusterVersion(clusterVersion);
     }
 
     /** An entry of an earlier version that follows the version change only releases locks, which expire anyway. */

@@ -551,7 +551,12 @@ public final class LockManager {
         requests.handleNewTable();
     }
 
-    /** Starts the table with the holders of the preceding cluster version, under which this node had no transactions. */
+    /** Selects the rules of the table. It follows each replacement of the table, and each change of the version. */
+    public void setClusterVersion(int clusterVersion) {
+        sharedTable.setClusterVersion(clusterVersion);
+    }
+
+    /** Starts the table with the holders of a cluster version below 5, under which this node had no transactions. */
     public void installHolders(List<ConvertedHolder> holders) {
         LockTable converted = createTable();
         ReleasedLockConversion.addHolders(converted, holders);

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tells who holds a lock, and who has to wait for one. It changes nothing. */
-record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues) {
+record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues, RuleVersion version) {
     /** Returns false only if no lock or request overlaps {@code lock}. It needs no synchronization. */
     boolean mayHaveLock(Lock lock) {
         return queues.mayHaveRequest(lock) || granted.mayHaveLock(lock);

@@ -29,7 +29,8 @@ final class LockTable {
 
     LockTable(int bucketCount, Listener listener) {
         this.listener = listener;
-        this.rules = new LockRules(holders, new GrantedLocks(bucketCount, holders), new WaitQueues());
+        this.rules =
+                new LockRules(holders, new GrantedLocks(bucketCount, holders), new WaitQueues(), new RuleVersion());
         this.scheduler = new LockScheduler(rules, capacity, listener);
     }
 

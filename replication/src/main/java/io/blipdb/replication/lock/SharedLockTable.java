@@ -143,6 +143,10 @@ final class SharedLockTable {
         changeTable(current -> current.retainMembers(memberIds, seqno));
     }
 
+    void setClusterVersion(int clusterVersion) {
+        changeTable(current -> current.getRules().version().setClusterVersion(clusterVersion));
+    }
+
     void replaceTable(LockTable replacement) {
         changeTable(_ -> table = replacement);
     }

@@ -34,7 +34,7 @@ class VersionChangeTest extends ClusterFixture {
         NONE,
         LOG,
         FULL_COPY_AT_VERSION_4,
-        FULL_COPY_AT_VERSION_5
+        FULL_COPY_AT_CURRENT_VERSION
     }
 
     @BeforeEach
@@ -54,7 +54,7 @@ class VersionChangeTest extends ClusterFixture {
             replaceDisk(true);
         }
         cluster.changeClusterVersion(VersionRange.CURRENT_VERSION);
-        if (catchUp == CatchUp.LOG || catchUp == CatchUp.FULL_COPY_AT_VERSION_5) {
+        if (catchUp == CatchUp.LOG || catchUp == CatchUp.FULL_COPY_AT_CURRENT_VERSION) {
             replaceDisk(catchUp != CatchUp.LOG);
         }
 
