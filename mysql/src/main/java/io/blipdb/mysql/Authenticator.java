@@ -148,6 +148,10 @@ final class Authenticator {
                 throw SqlException.unsupported(
                         "the compressed protocol; connect without MYSQLI_CLIENT_COMPRESS or PDO::MYSQL_ATTR_COMPRESS");
             }
+            if (request.acceptsDeclinedCursor()) {
+                output.getResponses()
+                        .setCapabilities(new Capabilities(capabilities.flags() | Capabilities.ACCEPTS_DECLINED_CURSOR));
+            }
             connection.getDispatcher().setMariaDbBinlogProgram(request.isMariaDbBinlogProgram());
             selectCollation(request);
             startLogin(request);

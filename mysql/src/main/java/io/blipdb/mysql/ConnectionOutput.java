@@ -41,7 +41,7 @@ final class ConnectionOutput implements Client {
     /** Whether rows of the current request were sent, or one of its statements has succeeded. */
     private volatile boolean hasPartialResponse;
 
-    /** Only a result that exceeds the buffer gets a cursor, since a session with one cannot move. */
+    /** Whether the request has asked for a cursor, and has none yet. */
     private boolean acceptsCursor;
 
     /** Receives the rows of the current statement. */
@@ -117,6 +117,13 @@ final class ConnectionOutput implements Client {
 
     @Override
     public void startResultSet(ResultDescription description) {
+        if (acceptsCursor
+                && !responses.getCapabilities().contains(Capabilities.ACCEPTS_DECLINED_CURSOR)
+                && !session.isInCall()
+                && !tryOpenCursor()) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES, "the statements of this node leave no memory for a cursor");
+        }
         responses.startResultSet(description);
     }
 
@@ -137,13 +144,10 @@ final class ConnectionOutput implements Client {
 
     @Override
     public CompletableFuture<?> flushOutput() {
+        // A session with a cursor cannot move, so a client that can do without gets one only for a result above the
+        // buffer.
         if (acceptsCursor && !session.isInCall()) {
-            acceptsCursor = false;
-            ResultCursor opened = ResultCursor.tryOpen(engine);
-            if (opened != null) {
-                cursor = opened;
-                runOnEventLoop(() -> connection.addCursor(opened));
-            }
+            var _ = tryOpenCursor();
         }
         ResultCursor filledCursor = cursor;
         if (filledCursor != null) {
@@ -278,6 +282,16 @@ final class ConnectionOutput implements Client {
             case NONE -> {}
         }
         return preview;
+    }
+
+    private boolean tryOpenCursor() {
+        acceptsCursor = false;
+        ResultCursor opened = ResultCursor.tryOpen(engine);
+        if (opened != null) {
+            cursor = opened;
+            runOnEventLoop(() -> connection.addCursor(opened));
+        }
+        return opened != null;
     }
 
     private ResponseWriter createWriter(PacketWriter target) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorTest {
@@ -42,6 +43,24 @@ class CursorTest {
                 }
             }
             assertThat(firstRows.next() || secondRows.next()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "10, 3", "10, 10", "10, 50", "900, 50"})
+    void unknownDriverGetsACursorForAnyResult(int rowCount, int fetchSize) throws Exception {
+        try (JdbcClient client =
+                        server.connect("connectionAttributes=none&useCursorFetch=true&defaultFetchSize=" + fetchSize);
+                var query = client.prepare(QUERY + " LIMIT " + rowCount, 0, 0)) {
+            ResultSet rows = query.executeQuery();
+
+            assertThat(((ResultSetImpl) rows).getRows()).isInstanceOf(ResultsetRowsCursor.class);
+            for (int id = 1; id <= rowCount; id++) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).isEqualTo(id);
+            }
+            assertThat(rows.next()).isFalse();
+            assertThat(client.queryRow("SELECT 'next'")).containsExactly("next");
         }
     }
 

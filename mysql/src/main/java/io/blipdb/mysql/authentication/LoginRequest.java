@@ -85,6 +85,11 @@ public record LoginRequest(
         return libraryName.endsWith("Connector/J");
     }
 
+    /** Other libraries, such as that of Vert.x, take the first row for the opening of the cursor. */
+    public boolean acceptsDeclinedCursor() {
+        return isJdbcDriver() || Set.of(MYSQL_C_LIBRARY, MARIADB_C_LIBRARY).contains(libraryName);
+    }
+
     public boolean isPhpLibrary() {
         return libraryName.equals("mysqlnd");
     }

@@ -22,6 +22,9 @@ public record Capabilities(int flags) {
     public static final int CAN_HANDLE_EXPIRED_PASSWORDS = 1 << 22;
     public static final int DEPRECATE_EOF = 1 << 24;
 
+    /** Not part of the protocol, and never announced: the client's library accepts rows where it has asked for a cursor. */
+    public static final int ACCEPTS_DECLINED_CURSOR = 1 << 29;
+
     /** What the server announces, apart from {@link #SSL}, which depends on its configuration. */
     public static final int SUPPORTED = LONG_PASSWORD
             | FOUND_ROWS

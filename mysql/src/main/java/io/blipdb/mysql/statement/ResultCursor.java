@@ -10,10 +10,11 @@ import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.session.SqlEngine;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** The row packets of a result that its client fetches in parts, in a temporary file. Thread-safe. */
+/** The row packets of a result that its client fetches in parts. All chunks but the last are in a temporary file. Thread-safe. */
 public final class ResultCursor {
     /** The file's buffers, and the first and last chunk of rows. */
     private static final int MEMORY_BYTES = 640 << 10;
@@ -54,16 +55,19 @@ public final class ResultCursor {
         file.appendRow(new Object[] {packets});
     }
 
-    /** Ends the result without blocking. */
-    public void setLastChunk(byte[] packets) {
+    /** Ends the result. No chunk is being appended or read, so it does not block. */
+    public synchronized void setLastChunk(byte[] packets) {
         lastChunk = packets;
+        if (file == null && isOpen) {
+            memory.release(Math.max(0, MEMORY_BYTES - packets.length));
+        }
     }
 
     /** Blocks, and returns at most {@code maxRowCount} rows of one chunk. */
     public synchronized Rows readRows(long maxRowCount) {
         checkOpen();
         if (chunks == null) {
-            chunks = requireNonNull(file).readRows(0, file.getSizeBytes());
+            chunks = file == null ? Collections.emptyIterator() : file.readRows(0, file.getSizeBytes());
         }
         if (chunkOffset == chunk.length && chunks.hasNext()) {
             chunk = (byte[]) requireNonNull(chunks.next()[0]);
