@@ -20,12 +20,12 @@ record AccessGroup(Access span, List<Access> blockSpans, ImmutableIntArray offse
     private static final int BLOCK_ACCESS_COUNT = 512;
 
     @Nullable
-    Access findAccess(Predicate<Access> predicate, IntFunction<Access> decoder) {
-        if (!predicate.test(span)) {
+    Access findAccess(Predicate<Access> spanPredicate, Predicate<Access> predicate, IntFunction<Access> decoder) {
+        if (!spanPredicate.test(span)) {
             return null;
         }
         for (int blockIndex = 0; blockIndex < blockSpans.size(); blockIndex++) {
-            if (!predicate.test(blockSpans.get(blockIndex))) {
+            if (!spanPredicate.test(blockSpans.get(blockIndex))) {
                 continue;
             }
             int endIndex = Math.min((blockIndex + 1) * BLOCK_ACCESS_COUNT, offsets.length());

@@ -49,9 +49,9 @@ final class EncodedAccesses extends AbstractList<Access> implements RandomAccess
 
     /** Implements {@link Writeset#findAccess}. */
     @Nullable
-    Access findAccess(Predicate<Access> predicate) {
+    Access findAccess(Predicate<Access> spanPredicate, Predicate<Access> predicate) {
         for (AccessGroup group : groups) {
-            Access match = group.findAccess(predicate, this::decodeAccess);
+            Access match = group.findAccess(spanPredicate, predicate, this::decodeAccess);
             if (match != null) {
                 return match;
             }

@@ -68,6 +68,11 @@ public record Writeset(
 
     /** A large payload stays encoded, because its objects would take several times its size on every member. */
     public static Writeset decode(byte[] payload) {
+        return decode(payload, MAX_DECODED_PAYLOAD_BYTES);
+    }
+
+    /** A {@code payload} above {@code maxDecodedBytes} counts as large. */
+    public static Writeset decode(byte[] payload, int maxDecodedBytes) {
         var reader = new BinaryReader(payload);
         int flags = payload.length == 0 ? 0 : payload[0] & (TAGGED_FLAG | CHAINED_FLAG);
         reader.requireVersion("writeset", FORMAT_VERSION | flags);
@@ -80,7 +85,7 @@ public record Writeset(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>());
-        if (payload.length > MAX_DECODED_PAYLOAD_BYTES) {
+        if (payload.length > maxDecodedBytes) {
             return writeset.indexEntries(payload, reader);
         }
         while (reader.hasRemaining()) {
@@ -144,8 +149,13 @@ public record Writeset(
      * match every range of the same kind that has the keys and columns of a matching access.
      */
     public @Nullable Access findAccess(Predicate<Access> predicate) {
+        return findAccess(predicate, predicate);
+    }
+
+    /** Like {@link #findAccess(Predicate)}, but that requirement applies to {@code spanPredicate}, which tests those ranges. */
+    public @Nullable Access findAccess(Predicate<Access> spanPredicate, Predicate<Access> predicate) {
         if (accesses instanceof EncodedAccesses encoded) {
-            return encoded.findAccess(predicate);
+            return encoded.findAccess(spanPredicate, predicate);
         }
         for (Access access : accesses) {
             if (predicate.test(access)) {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
@@ -87,8 +88,32 @@ final class SharedLockTable {
             }
         }
         int slot = committer == null ? 0 : committer.slot;
+        Predicate<Access> isLocked =
+                access -> mayBeLocked(rules, slot, access) && isLocked(writeset.transactionId(), access);
         return writeset.findAccess(
-                access -> mayBeLocked(rules, slot, access) && isLocked(writeset.transactionId(), access));
+                rules.version().isAtLeast(VersionRange.VERSION_6)
+                        ? span -> mayHaveLockedAccess(writeset.transactionId(), span)
+                        : isLocked,
+                isLocked);
+    }
+
+    /** Returns false only if {@link #isLocked} is false for every access of the kind of {@code span} within it. */
+    private boolean mayHaveLockedAccess(long transactionId, Access span) {
+        boolean isReference = span.kind() == AccessKind.REFERENCE;
+        if (!isReference && !span.kind().needsLock()) {
+            return false;
+        }
+        Lock lock = Lock.ofRange(
+                        span.key(), span.end(), isReference ? RowLockMode.REFERENCE : RowLockMode.of(span.kind()))
+                .withFlag(span.kind() == AccessKind.WRITE ? LockFlag.INSERTED : LockFlag.NONE);
+        prepareSearch(lock);
+        return table.getRules().hasConflictingHolder(transactionId, lock);
+    }
+
+    private void prepareSearch(Lock lock) {
+        if (table.getRules().granted().needsScan(lock)) {
+            changeTable(current -> current.getRules().granted().prepareSearch(lock));
+        }
     }
 
     private static boolean mayBeLocked(LockRules rules, int committerSlot, Access access) {
@@ -106,9 +131,7 @@ final class SharedLockTable {
             return rules.hasConflictingHolder(transactionId, Lock.ofKey(access.key(), RowLockMode.REFERENCE));
         }
         Lock lock = Lock.ofRange(access.key(), access.end(), RowLockMode.of(access.kind()));
-        if (rules.granted().needsScan(lock)) {
-            changeTable(_ -> rules.granted().prepareSearch(lock));
-        }
+        prepareSearch(lock);
         // A lock of the committer has passed the conflicting ones; see QueuedRequest.waitsForGrant.
         boolean mayInsert = access.kind() == AccessKind.WRITE && access.end() == null;
         return rules.hasConflictingHolder(transactionId, mayInsert ? Lock.ofInsert(access.key()) : lock)
