@@ -83,13 +83,16 @@ final class GrantedLocks {
         LockPredicate isBlocking = request::waitsForGrant;
         return request.isUpgrade
                 ? ranges.hasConflict(awaited, isBlocking)
-                        || keys.hasConflict(awaited.keyHash(), awaited, GrantState.YIELDED, isBlocking)
+                        || keys.hasConflict(awaited.keyHash(), awaited, request.getFirstPassedState(), isBlocking)
                 : hasConflict(awaited, isBlocking);
     }
 
-    /** Returns false only if no lock on the key of {@code probe}, in any mode, is {@link GrantState#WAITING}. */
-    boolean mayHaveWaitingHolder(Lock probe) {
+    /** Returns false only if {@code upgrade} passes every lock on its key, in any mode, whose holder waits. */
+    boolean mayHaveWaitingHolder(QueuedRequest upgrade) {
+        Lock probe = upgrade.awaitedLocks.getFirst();
         return keys.mayHaveState(probe.keyHash(), GrantState.WAITING)
+                || (GrantState.PASSABLE.precedes(upgrade.getFirstPassedState())
+                        && keys.mayHaveState(probe.keyHash(), GrantState.PASSABLE))
                 || ranges.hasLock(probe, (holder, _) -> holder.queuedRequest != null);
     }
 

@@ -49,7 +49,7 @@ final class KeyLocks {
         return overflowingBuckets.get(keyHash >>> bucketShift);
     }
 
-    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. It may omit those in {@code omittedState}. */
+    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. It may omit those from {@code omittedState} on. */
     boolean hasConflict(int keyHash, Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
         if (hasInlineLock(keyHash, (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock))) {
             return true;

@@ -94,6 +94,13 @@ final class LockHolder {
         return lock.end() == null && !lock.awaitsEscrow() && holdsIncrement(lock.key());
     }
 
+    /** Returns whether it excludes the writers of a row other than {@code key} that it has not inserted itself. */
+    boolean holdsRowBeside(byte[] key) {
+        return findLock(held ->
+                        !QueuedRequest.isPassable(held) && held.flag() == LockFlag.NONE && !held.containsKey(key))
+                != null;
+    }
+
     boolean hasEscrows() {
         return hasEscrows;
     }

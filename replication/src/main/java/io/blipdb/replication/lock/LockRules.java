@@ -82,7 +82,7 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
         return (request.holder.hasLocks() || request.rank == QueuedRequest.HEAD_RANK)
                 && (!request.isUpgrade
                         || !queues.followsOnlyUpgrades(request)
-                        || granted.mayHaveWaitingHolder(request.awaitedLocks.getFirst()));
+                        || granted.mayHaveWaitingHolder(request));
     }
 
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */

@@ -2,6 +2,7 @@ package io.blipdb.replication.lock;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Access;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -161,7 +162,7 @@ final class LockScheduler {
                     missingLocks,
                     List.copyOf(locks.subList(endIndex, locks.size())),
                     precedesWaiters(holder, locks.get(index), updateLock)
-                            ? QueuedRequest.HEAD_RANK
+                            ? chooseHeadRank(holder, locks.get(index))
                             : chooseRank(holder, missingLocks));
             if (rules.isBlocked(request)) {
                 releaseUnneededLocks(holder, releasedLocks, locks.subList(0, index));
@@ -182,6 +183,14 @@ final class LockScheduler {
     private static boolean precedesWaiters(LockHolder holder, Lock lock, @Nullable Lock updateLock) {
         return holder.isUpgrade(lock)
                 || (updateLock != null && lock.end() == null && updateLock.containsKey(lock.key()));
+    }
+
+    private long chooseHeadRank(LockHolder holder, Lock lock) {
+        return rules.version().isAtLeast(VersionRange.VERSION_6)
+                        && holder.isUpgrade(lock)
+                        && holder.holdsRowBeside(lock.key())
+                ? QueuedRequest.FURTHER_ROWS_RANK
+                : QueuedRequest.HEAD_RANK;
     }
 
     /** Returns the end of the {@code locks} from {@code startIndex} that are granted together. */
@@ -233,7 +242,7 @@ final class LockScheduler {
 
     private QueuedRequest enqueueRequest(
             LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank) {
-        var request = new QueuedRequest(holder, awaitedLocks, remainingLocks, rank, ++arrivalCount);
+        var request = new QueuedRequest(rules.version(), holder, awaitedLocks, remainingLocks, rank, ++arrivalCount);
         addRequest(request);
         if (queues.hasPredecessor(request) && !findCycle(request).isEmpty()) {
             queues.passWaiters(request);
@@ -278,16 +287,17 @@ final class LockScheduler {
     }
 
     /**
-     * Lets a request of {@code cycle} pass the waiters in its queue. If each waits for a granted lock, it fails the request of a
+     * Lets a request of {@code cycle} pass the waiters in its queue, or a waiting holder. Otherwise it fails the request of a
      * statement that locks tables or of one that yields, which repeat it, or else the request that has closed the cycle.
      */
     private void breakCycle(List<WaitForGraph.Edge> cycle) {
-        for (WaitForGraph.Edge edge : cycle) {
-            if (edge.isSoft()) {
-                queues.passWaiters(edge.waiter());
-                grantCandidates.add(edge.waiter());
-                return;
-            }
+        WaitForGraph.Edge passedEdge = Iterables.tryFind(cycle, WaitForGraph.Edge::isSoft)
+                .or(Iterables.tryFind(cycle, edge -> edge.waiter().waitsForPassableLock(edge.blocker())))
+                .orNull();
+        if (passedEdge != null) {
+            queues.passWaiters(passedEdge.waiter());
+            grantCandidates.add(passedEdge.waiter());
+            return;
         }
         List<QueuedRequest> waiters = Lists.transform(cycle, WaitForGraph.Edge::waiter);
         QueuedRequest victim = Iterables.tryFind(
@@ -341,7 +351,8 @@ final class LockScheduler {
                 : null;
         releasePreemptibleLock(holder);
         if (lock != null) {
-            var request = new QueuedRequest(holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
+            var request = new QueuedRequest(
+                    rules.version(), holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
             addRequest(request);
             // The preempting request may get no lock after all.
             grantCandidates.add(request);

@@ -97,7 +97,12 @@ final class LockTableFormat {
         readLocks(reader).forEach(lock -> table.getScheduler().addLock(holder, lock));
         if (reader.readBoolean()) {
             var request = new QueuedRequest(
-                    holder, readLocks(reader), readLocks(reader), reader.readVarint(), reader.readVarint());
+                    table.getRules().version(),
+                    holder,
+                    readLocks(reader),
+                    readLocks(reader),
+                    reader.readVarint(),
+                    reader.readVarint());
             table.getScheduler().addRequest(request);
             if (reader.readBoolean()) {
                 table.getRules().queues().passWaiters(request);

@@ -26,11 +26,12 @@ final class OverflowLocks {
         return locksByGroup.keySet().stream().anyMatch(group -> group.state == state);
     }
 
-    /** Searches the locks that conflict with {@code probe}, except those in {@code omittedState}. */
+    /** Searches the locks that conflict with {@code probe}, except those from {@code omittedState} on. */
     boolean hasConflict(Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
         for (var locksOfGroup : locksByGroup.entrySet()) {
             Group group = locksOfGroup.getKey();
-            if (group.state != omittedState && !group.mode.isCompatibleWith(probe.mode())) {
+            if ((omittedState == null || group.state.precedes(omittedState))
+                    && !group.mode.isCompatibleWith(probe.mode())) {
                 for (Map.Entry<LockHolder, Lock> entry : locksOfGroup.getValue().entries()) {
                     if (entry.getValue().conflictsWith(probe) && predicate.test(entry.getKey(), entry.getValue())) {
                         return true;

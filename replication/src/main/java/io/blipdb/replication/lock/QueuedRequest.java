@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.group.VersionRange;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,8 +10,11 @@ final class QueuedRequest {
             ? Long.compare(first.rank, second.rank)
             : Long.compare(first.arrivalNumber, second.arrivalNumber);
 
-    /** The rank of an upgrade, of a request to which another has yielded, of a preempted update lock, and of the request that replaces that. It precedes all others. */
+    /** The rank of an upgrade, of a request to which another has yielded, of a preempted update lock, and of the request that replaces that. It precedes all but those of FURTHER_ROWS_RANK. */
     static final long HEAD_RANK = 0;
+
+    /** The rank of an upgrade whose transaction holds further rows. An upgrade that passed it might go on to wait for those. */
+    static final long FURTHER_ROWS_RANK = -1;
 
     final LockHolder holder;
 
@@ -31,8 +35,16 @@ final class QueuedRequest {
     /** See {@link LockHolder#isUpgrade}. Its {@link KeyQueue} keeps it current. */
     boolean isUpgrade;
 
+    private final RuleVersion version;
+
     QueuedRequest(
-            LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank, long arrivalNumber) {
+            RuleVersion version,
+            LockHolder holder,
+            List<Lock> awaitedLocks,
+            List<Lock> remainingLocks,
+            long rank,
+            long arrivalNumber) {
+        this.version = version;
         this.holder = holder;
         this.awaitedLocks = awaitedLocks;
         this.remainingLocks = remainingLocks;
@@ -49,15 +61,31 @@ final class QueuedRequest {
      * Returns whether this request waits for the conflicting lock {@code granted} of {@code other}.
      *
      * <p>Transactions share the increment and reference locks of a row, where InnoDB would have admitted one at a time. They
-     * would deadlock when they go on to lock that row, so such an upgrade passes the locks of a holder that waits. That holder
-     * keeps them, but can neither use them nor commit until the passing transaction has ended. A wait for an escrow is no
+     * would deadlock when they go on to lock that row, so such an upgrade passes the locks of a holder that waits for it too. That
+     * holder keeps them, but can neither use them nor commit until the passing transaction has ended. A wait for an escrow is no
      * upgrade.
      */
     boolean waitsForGrant(LockHolder other, Lock granted) {
         return !other.equals(holder)
-                && (GrantState.of(other, granted) != GrantState.YIELDED
-                        || awaitedLocks.getFirst().awaitsEscrow()
-                        || !holder.holdsIncrement(granted.key()));
+                && (GrantState.of(other, granted).precedes(getFirstPassedState()) || !upgradesKey(granted.key()));
+    }
+
+    /** A holder that waits for another row gets it first, and would deadlock with a passing transaction that needs it too. */
+    GrantState getFirstPassedState() {
+        return passesWaiters || !version.isAtLeast(VersionRange.VERSION_6) ? GrantState.PASSABLE : GrantState.YIELDED;
+    }
+
+    /** Returns whether this request waits for a lock of {@code other} that it would pass with {@link #passesWaiters}. */
+    boolean waitsForPassableLock(LockHolder other) {
+        return GrantState.PASSABLE.precedes(getFirstPassedState())
+                && other.findLock(lock -> GrantState.of(other, lock) == GrantState.PASSABLE
+                                && conflictsWith(lock)
+                                && upgradesKey(lock.key()))
+                        != null;
+    }
+
+    private boolean upgradesKey(byte[] key) {
+        return !awaitedLocks.getFirst().awaitsEscrow() && holder.holdsIncrement(key);
     }
 
     /** Returns whether this request waits for {@code other}, with which it conflicts. */

@@ -51,8 +51,10 @@ class LargeWritesetVerdictTest {
             for (long seqno = 1; seqno <= ENTRY_COUNT; seqno++) {
                 long id = random.nextInt(TRANSACTION_COUNT);
                 if (random.nextBoolean()) {
-                    List<Lock> locks = Stream.generate(this::createLock).limit(2).toList();
-                    List<LockCommand> commands = List.of(new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
+                    List<Lock> locks =
+                            Stream.generate(this::createLock).limit(2).toList();
+                    List<LockCommand> commands =
+                            List.of(new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, locks));
                     for (Node node : List.of(decodingNode, indexingNode)) {
                         node.table.applyCommands(commands, 0, seqno, (_, _) -> false);
                     }
@@ -85,14 +87,19 @@ class LargeWritesetVerdictTest {
     private byte[] createWriteset(long transactionId, long lastSeenSeqno) {
         var encoder = new WritesetEncoder(transactionId, 0);
         AccessKind kind = AccessKind.values()[random.nextInt(AccessKind.SNAPSHOT_READ.ordinal())];
-        for (int row : random.ints(0, ROW_COUNT).distinct().limit(1 + random.nextInt(3)).toArray()) {
+        for (int row : random.ints(0, ROW_COUNT)
+                .distinct()
+                .limit(1 + random.nextInt(3))
+                .toArray()) {
             byte[] end = random.nextInt(6) == 0 ? Rows.createKey(row + 2) : null;
-            var access = new Access(kind, Rows.createKey(row), end, random.nextBoolean() ? ColumnMask.ALL : Rows.FIRST_COLUMN);
+            var access = new Access(
+                    kind, Rows.createKey(row), end, random.nextBoolean() ? ColumnMask.ALL : Rows.FIRST_COLUMN);
             switch (kind) {
                 case WRITE, UNCERTIFIED_WRITE -> encoder.addWrite(access, end == null ? Rows.createRow(5) : null);
                 case DELTA ->
                     encoder.addDelta(
-                            new GuardedDelta(access.key(), List.of(Rows.createRow(1)), lastSeenSeqno, Rows.createRow(6)),
+                            new GuardedDelta(
+                                    access.key(), List.of(Rows.createRow(1)), lastSeenSeqno, Rows.createRow(6)),
                             Rows.FIRST_COLUMN);
                 default -> encoder.addRead(access);
             }

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sales of the last units of a counter that is hot on two of three nodes. One sale of 2 of its 3 units is uncommitted. */
 @Timeout(300)
 class HotCounterTest {
+    private static final String CHARGE_SQL = "UPDATE d.wallet SET note = CONCAT(note, 'x') WHERE id = 1";
+
     @AutoClose
     private final SqlCluster cluster = new SqlCluster(1);
 
@@ -29,6 +31,8 @@ class HotCounterTest {
         cluster.executeScript(first, """
                 CREATE DATABASE d;
                 CREATE TABLE d.stock (id INT PRIMARY KEY, remaining INT NOT NULL);
+                CREATE TABLE d.wallet (id INT PRIMARY KEY, note VARCHAR(20));
+                INSERT INTO d.wallet VALUES (1, '');
                 INSERT INTO d.stock VALUES (2, 1)""");
         // Conflicts on both nodes make the counter hot. Their period is virtual time.
         for (int round = 0; round < 4; round++) {
@@ -253,6 +257,39 @@ class HotCounterTest {
         assertRemaining("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT remaining FROM d.stock WHERE id = 2",
+                "SELECT remaining FROM d.stock WHERE id = 2 FOR SHARE",
+                "SELECT remaining FROM d.stock FOR UPDATE",
+                "UPDATE d.stock SET remaining = 100 WHERE id = 2 AND remaining < 0"
+            })
+    void saleThatUsesItsCounterFollowsASaleThatWaitsForTheirNextRow(String sql) {
+        SimulatedConnection walletHolder = cluster.openConnection(0);
+        cluster.executeScript(walletHolder, "BEGIN; " + CHARGE_SQL);
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1));
+
+        CompletableFuture<Response> earlierCommit = startScript(second, CHARGE_SQL, "COMMIT");
+        CompletableFuture<Response> laterCommit = startScript(first, sql, CHARGE_SQL, "COMMIT");
+        cluster.executeScript(walletHolder, "COMMIT");
+
+        assertSuccess(earlierCommit, laterCommit);
+        assertRemaining("0");
+    }
+
+    @Test
+    void saleThatHoldsTheNextRowReadsItsCounterBeforeAnEarlierReader() {
+        String readSql = "SELECT remaining FROM d.stock WHERE id = 2";
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1) + "; " + CHARGE_SQL);
+
+        CompletableFuture<Response> laterCommit = startScript(first, readSql, CHARGE_SQL, "COMMIT");
+        CompletableFuture<Response> earlierCommit = startScript(second, readSql, "COMMIT");
+
+        assertSuccess(earlierCommit, laterCommit);
+        assertRemaining("0");
+    }
+
     /** {@code second} sells the last unit and waits for another row, which lets {@code first} lock the counter. */
     private void passWaitingSale() {
         cluster.executeScript(first, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
@@ -403,6 +440,24 @@ class HotCounterTest {
         assertThat(cluster.awaitResult(buyer.submitStatement(formatSale(1))).errorNumber())
                 .as("the later sale")
                 .isZero();
+    }
+
+    /** Returns once a statement waits for a lock, or the script has ended. Its result is the first error or the last response. */
+    private CompletableFuture<Response> startScript(SimulatedConnection connection, String... statements) {
+        CompletableFuture<Response> result = connection.submitStatement(statements[0]);
+        for (String sql : List.of(statements).subList(1, statements.length)) {
+            result = result.thenCompose(response -> response.errorNumber() == 0
+                    ? connection.submitStatement(sql)
+                    : CompletableFuture.completedFuture(response));
+        }
+        cluster.runUntil(result::isDone, Duration.ofMillis(100));
+        return result;
+    }
+
+    private void assertSuccess(CompletableFuture<Response> firstResult, CompletableFuture<Response> secondResult) {
+        assertThat(List.of(firstResult, secondResult))
+                .map(result -> cluster.awaitResult(result).errorNumber())
+                .containsOnly(0);
     }
 
     private static String formatSale(int quantity) {
