@@ -15,19 +15,24 @@ record HandlerScope(
         return !isActive && handlers.contains(handler);
     }
 
-    /** Returns the most specific handler of the innermost block that has one for {@code condition}. */
+    /**
+     * Returns the most specific handler of the innermost block that has one for {@code condition}. Without {@code isResumable},
+     * CONTINUE handlers are ignored.
+     */
     @Nullable
-    Handler findHandler(Condition condition) {
+    Handler findHandler(Condition condition, boolean isResumable) {
         Handler found = null;
         int specificity = -1;
         for (Handler handler : handlers) {
             for (ConditionFilter filter : handler.filters()) {
-                if (filter.getSpecificity() > specificity && filter.matchesCondition(condition)) {
+                if ((isResumable || handler.exitsBlock())
+                        && filter.getSpecificity() > specificity
+                        && filter.matchesCondition(condition)) {
                     found = handler;
                     specificity = filter.getSpecificity();
                 }
             }
         }
-        return found != null || parent == null ? found : parent.findHandler(condition);
+        return found != null || parent == null ? found : parent.findHandler(condition, isResumable);
     }
 }

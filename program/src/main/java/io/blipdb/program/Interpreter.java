@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,9 +95,21 @@ public final class Interpreter<S> {
             }
         }
         operands.forEach(operand -> consumer.accept(operand.orElse(null)));
-        activeHandlers.forEach(active -> consumer.accept((long) active.resumeIndex()));
-        Stream.concat(conditions.stream(), activeHandlers.stream().flatMap(active -> active.conditions().stream()))
-                .forEach(condition -> consumer.accept(condition.number() + condition.message()));
+        consumer.accept(abandonedCursors.toString() + shadowedCursors);
+        for (ActiveHandler active : activeHandlers) {
+            consumer.accept(
+                    active.handler().body().getIndex() + " " + active.raiseIndex() + " " + active.resumeIndex());
+            consumer.accept(active.rowCount());
+            active.conditions().forEach(condition -> describeCondition(condition, consumer));
+        }
+        conditions.forEach(condition -> describeCondition(condition, consumer));
+    }
+
+    private static void describeCondition(Condition condition, Consumer<@Nullable Object> consumer) {
+        consumer.accept(condition.level().name());
+        for (ConditionItem item : ConditionItem.values()) {
+            consumer.accept(condition.getItem(item));
+        }
     }
 
     /** Returns the current diagnostics area. */
@@ -160,9 +171,10 @@ public final class Interpreter<S> {
         if (outcome.error() != null) {
             operands = ImmutableList.of();
             rowCount = outcome.rowCount();
-            raiseConditions(
+            raiseFailure(
                     outcome.conditions(),
                     outcome.error(),
+                    outcome.isResumable(),
                     switch (instruction) {
                         case Instruction.Branch<S> branch -> branch.end().getIndex();
                         case Instruction.EvaluateOperand<S> operand ->
@@ -328,11 +340,16 @@ public final class Interpreter<S> {
     /** Replaces the diagnostics area, and continues in a handler, at {@code nextIndex}, or not at all. */
     private void raiseConditions(List<Condition> raised, @Nullable Condition raisedError, int nextIndex) {
         conditions = raised;
-        if (raisedError == null) {
-            if (hasReturned || !activateWarningHandler(raised, nextIndex)) {
-                index = nextIndex;
-            }
-        } else if (!activateHandler(raisedError, raised, nextIndex)) {
+        if (raisedError != null) {
+            raiseFailure(raised, raisedError, true, nextIndex);
+        } else if (hasReturned || !activateWarningHandler(raised, nextIndex)) {
+            index = nextIndex;
+        }
+    }
+
+    private void raiseFailure(List<Condition> raised, Condition raisedError, boolean isResumable, int nextIndex) {
+        conditions = raised;
+        if (!activateHandler(raisedError, raised, isResumable, nextIndex)) {
             error = raisedError;
             index = program.getLength();
         }
@@ -343,15 +360,15 @@ public final class Interpreter<S> {
         for (int position = raised.size() - 1; position >= 0; position--) {
             Condition condition = raised.get(position);
             if (condition.level() != Condition.Level.ERROR
-                    && program.getHandlerScope(index).findHandler(condition) != null) {
-                return activateHandler(condition, raised, resumeIndex);
+                    && program.getHandlerScope(index).findHandler(condition, true) != null) {
+                return activateHandler(condition, raised, true, resumeIndex);
             }
         }
         return false;
     }
 
-    private boolean activateHandler(Condition condition, List<Condition> raised, int resumeIndex) {
-        Handler handler = program.getHandlerScope(index).findHandler(condition);
+    private boolean activateHandler(Condition condition, List<Condition> raised, boolean isResumable, int resumeIndex) {
+        Handler handler = program.getHandlerScope(index).findHandler(condition, isResumable);
         if (handler == null || program.getHandlerScope(index).isPending(handler)) {
             return false;
         }

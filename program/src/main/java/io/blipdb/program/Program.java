@@ -32,6 +32,11 @@ public final class Program<S> {
         return hasHandler;
     }
 
+    /** Returns whether a handler would take {@code condition} from at least one statement. */
+    public boolean hasHandlerFor(Condition condition) {
+        return hasHandler && handlerScopes.stream().anyMatch(scope -> scope.findHandler(condition, true) != null);
+    }
+
     int getLength() {
         return instructions.size();
     }

@@ -77,6 +77,21 @@ public interface StatementControl {
     void disableStatementRestart();
 
     /**
+     * Precedes a wait of the current statement for something else than rows. It confirms the execution so far, and may restart
+     * it, now or later.
+     */
+    void confirmExecution();
+
+    /**
+     * Follows such a wait. It restarts a statement that has taken its own snapshot, if that lacks a commit which this node has
+     * applied.
+     */
+    void preferLatestSnapshot();
+
+    /** Returns whether the current execution has read so many rows that a write would lock its plain reads. */
+    boolean hasReadManyRows();
+
+    /**
      * Declares, before the first statement, that it is the only one and writes nothing. Plain reads are then not
      * recorded, and a write throws {@link IllegalStateException} at commit.
      */

@@ -3,6 +3,7 @@ package io.blipdb.replication.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Cursor;
@@ -234,11 +235,21 @@ final class TransactionData {
 
     /** The rest of each open scan is locked now, because a row that changed later could not be read again. */
     void disableRestart() {
+        prepareConfirmation();
+        locks.disableRestart();
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#confirmExecution}. */
+    void confirmExecution() {
+        prepareConfirmation();
+        BlockingTransactions.awaitCompletion(locks.acquireLocks(true));
+    }
+
+    private void prepareConfirmation() {
         if (snapshot.findChainMember() != null) {
             throw getChainedStatement().restartWithoutChain();
         }
         snapshot.lockOpenCursors();
-        locks.disableRestart();
     }
 
     /** Adds the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */

@@ -277,6 +277,24 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public void confirmExecution() {
+        getData().confirmExecution();
+    }
+
+    @Override
+    public void preferLatestSnapshot() {
+        StatementRestarts restarts = getData().getStatementLocks().getRestarts();
+        if (restarts.isAllowed() && !restarts.hasEarlierSnapshot() && !snapshot.isPinned() && !snapshot.isLatest()) {
+            throw getData().restartOnLatestSnapshot();
+        }
+    }
+
+    @Override
+    public boolean hasReadManyRows() {
+        return data != null && data.getStatementLocks().getPending().rowCount > StatementLocks.LARGE_ROW_COUNT;
+    }
+
+    @Override
     public void declareSingleQuery() {
         singleQuery = true;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -55,12 +56,14 @@ public final class CompiledProgram {
     private final List<String> planKeys;
     private final String keyPrefix;
     private final int parameterCount;
+    private final String fingerprint;
 
     /** {@code implicitTypes} supplies the types of the variables that declare none. */
     private CompiledProgram(
             ProgramKind kind,
             QualifiedName name,
             ProgramBody body,
+            String sourceText,
             ProgramOrigin origin,
             boolean usesInvoker,
             List<RequiredPrivilege> ownPrivileges,
@@ -92,6 +95,15 @@ public final class CompiledProgram {
                 .toList();
         parameterCount = (int)
                 body.variables().stream().filter(ProgramVariable::isParameter).count();
+        List<Object> definition = List.of(
+                name,
+                usesInvoker,
+                origin.definer(),
+                origin.sqlMode(),
+                origin.connectionCollation(),
+                origin.databaseCollation(),
+                sourceText);
+        fingerprint = Hashing.sha256().hashUnencodedChars(definition.toString()).toString();
     }
 
     public static CompiledProgram ofRoutine(Routine routine) {
@@ -106,6 +118,7 @@ public final class CompiledProgram {
                                 routine.parameterText(),
                                 routine.bodyText(),
                                 getParserOptions(routine.origin())),
+                        "(" + routine.parameterText() + ") " + routine.bodyText(),
                         routine.origin(),
                         routine.invokerSecurity(),
                         List.of(new RequiredPrivilege(Privilege.EXECUTE, routine.getPrivilegeScope())),
@@ -121,6 +134,7 @@ public final class CompiledProgram {
                     ProgramKind.TRIGGER,
                     new QualifiedName(table.getDatabaseName(), trigger.name()),
                     body,
+                    trigger.bodyText(),
                     trigger.origin(),
                     false,
                     listTriggerPrivileges(body, table),
@@ -136,6 +150,7 @@ public final class CompiledProgram {
                 ProgramKind.PROCEDURE,
                 new QualifiedName(Database.INFORMATION_SCHEMA, ""),
                 body,
+                "",
                 origin,
                 true,
                 List.of(),
@@ -200,6 +215,11 @@ public final class CompiledProgram {
     /** Returns text that identifies {@code statement} in a cache of plans. */
     public String getPlanKey(EmbeddedStatement statement) {
         return planKeys.get(statement.index());
+    }
+
+    /** Returns a hash that differs between two definitions of a routine unless they behave alike. */
+    public String getFingerprint() {
+        return fingerprint;
     }
 
     /** Returns a prefix that no other program's plan keys have. */

@@ -81,6 +81,13 @@ public final class ProgramUses {
                 .count();
     }
 
+    /** Returns the effects of the programs that have been recorded so far. */
+    public ProgramEffects collectEffects(Catalog catalog) {
+        var effects = new ProgramEffects(catalog);
+        programs.forEach(use -> effects.addProgram(use.subject()));
+        return effects;
+    }
+
     /** Returns how often a FROM clause of one of {@code parts} has named {@code table}. */
     public long countReads(Table table, Part... parts) {
         return selectUses(tableReads, parts)

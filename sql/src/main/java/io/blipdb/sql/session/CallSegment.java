@@ -8,6 +8,7 @@ import io.blipdb.program.Request;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
@@ -21,6 +22,7 @@ import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.routine.CompiledProgram;
 import io.blipdb.sql.session.command.CallCommand;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.ResultDescription;
@@ -49,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If that statement is autocommitted, the procedure's own transactions are savepoints within it, and all of them commit
  * in one round at its end. The segment ends before a statement that needs the pipeline for itself, such as DDL or SLEEP().
+ *
+ * <p>The locks of all its statements are requested together, so a failure of the segment belongs to none of them. It is undone,
+ * and repeated <i>stepwise</i>: each statement that uses data is then standalone, and the segments in between use none.
  */
 final class CallSegment {
     /** A longer segment would keep old data and uncommitted writes for long, and would repeat much after a conflict. */
@@ -69,10 +74,14 @@ final class CallSegment {
     /** Grows with each execution that finds a statement which cannot be part of a segment. */
     private final Set<String> standaloneKeys = new HashSet<>(0);
 
-    private @Nullable CallPosition start;
+    /** The procedures with handlers of which the latest execution has run a statement. */
+    private final List<CompiledProgram> handlingPrograms = new ArrayList<>(1);
+
     private @Nullable Execution execution;
-    private boolean hasMetHandler;
-    private boolean wasAutocommitted;
+    private boolean hasEnteredProcedure;
+
+    /** Whether the lock policy is that of a query, although the statement is planned as a write. */
+    private boolean hasQueryPolicy;
 
     CallSegment(Session session, ExecutionControl control, ProgramRunner runner) {
         this.session = session;
@@ -81,19 +90,22 @@ final class CallSegment {
         this.runner = runner;
     }
 
-    /** Returns where the latest execution has started. */
-    @Nullable
-    CallPosition findStart() {
-        return start;
+    /** Precedes each execution, and the evaluation of its arguments. */
+    void startExecution() {
+        hasEnteredProcedure = false;
+        handlingPrograms.clear();
+        setQueryPolicy(false);
     }
 
-    /** Returns whether a procedure that has run in the segment declares a handler. */
-    boolean hasMetHandler() {
-        return hasMetHandler;
+    /** Returns whether the latest execution has got past the arguments of the client's CALL. */
+    boolean hasEnteredProcedure() {
+        return hasEnteredProcedure;
     }
 
-    boolean wasAutocommitted() {
-        return wasAutocommitted;
+    /** Returns whether a handler might take {@code condition} from a statement of the latest execution. */
+    boolean hasHandlerFor(Condition condition) {
+        return handlingPrograms.stream()
+                .anyMatch(program -> program.getBody().program().hasHandlerFor(condition));
     }
 
     CallResult startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink) {
@@ -105,35 +117,52 @@ final class CallSegment {
                 : Lists.transform(root.getPreviousDiagnostics().entries(), SessionMetadata.Diagnostic::toCondition);
         Frame frame =
                 runner.enterProcedure(call.bindOutputs(request.getBoundVariableNames()), arguments, conditions, root);
-        var position = new CallPosition(new CallStack(frame), state.getRowCount(), Set.of(), false, null);
+        var position =
+                new CallPosition(new CallStack(frame), state.getRowCount(), Set.of(), request.isStepwise(), null);
         root.getMemoryAccount().release(frame.getSizeBytes());
         CallStep step = request.findCallStep();
-        if (step == null) {
+        if (step == null && !request.isStepwise()) {
             return runFrom(position, sink);
         }
-        runner.checkRecursion(call.program(), List.of(step.position().stack()));
-        return new CallResult(
-                List.of(), null, new CallResult.Suspension(Continuation.NESTED_CALL, position), hasArgumentData());
+        if (step != null) {
+            runner.checkRecursion(call.program(), List.of(step.position().stack()));
+        }
+        boolean hasUsedData = root.getPlan().readsDataInArguments();
+        if (!hasUsedData && state.getTransaction().isAutocommitted()) {
+            state.getTransaction().keepCharacteristics();
+        }
+        var suspension =
+                new CallResult.Suspension(step == null ? Continuation.SEGMENT : Continuation.NESTED_CALL, position);
+        return new CallResult(List.of(), null, suspension, hasUsedData);
     }
 
     CallResult resumeCall(ResultSink sink) {
         return runFrom(requireNonNull(session.getRequest().findCallStep()).position(), sink);
     }
 
-    /** Returns whether the arguments of the CALL have read or written any table. */
-    private boolean hasArgumentData() {
-        return runner.hasRunPrograms()
-                || !runner.getRoot().getPlan().tableUses().isEmpty();
+    /**
+     * In a transaction that outlasts the segment, a query must read and lock as it would by itself: the plain reads of a write
+     * have to be current, and are locked if they are many.
+     */
+    private void setQueryPolicy(boolean isQuery) {
+        if (isQuery != hasQueryPolicy) {
+            hasQueryPolicy = isQuery;
+            StatementKind kind =
+                    isQuery ? StatementKind.QUERY : runner.getRoot().getPlan().getStatementKind(false);
+            state.getTransaction()
+                    .getTransaction()
+                    .getStatementControl()
+                    .updateLockPolicy(policy -> policy.withKind(kind));
+        }
     }
 
     /** Reports the conditions and the row count of a call that ends to the client's statement and to {@code sink}. */
     private CallResult runFrom(CallPosition position, ResultSink sink) {
-        start = position;
+        hasEnteredProcedure = true;
         standaloneKeys.addAll(position.standaloneKeys());
 
         Execution current = new Execution(position);
-        wasAutocommitted = current.isAutocommitted;
-        hasMetHandler |= position.stack().hasHandler();
+        position.stack().getFrames().forEach(this::recordHandlers);
         execution = current;
         try {
             state.setRowCount(position.rowCount());
@@ -141,6 +170,13 @@ final class CallSegment {
             return current.finish(sink);
         } finally {
             execution = null;
+        }
+    }
+
+    private void recordHandlers(Frame frame) {
+        CompiledProgram program = frame.getProgram();
+        if (program.getBody().program().hasHandler() && !handlingPrograms.contains(program)) {
+            handlingPrograms.add(program);
         }
     }
 
@@ -179,6 +215,8 @@ final class CallSegment {
         private final SessionTransaction transaction = state.getTransaction();
         private final ExecutionContext root = runner.getRoot();
         private final boolean isAutocommitted = root.usesTransaction() && transaction.isAutocommitted();
+        private final boolean isInOpenTransaction = root.usesTransaction() && !isAutocommitted;
+        private final boolean hasArgumentData = root.getPlan().readsDataInArguments();
         private final List<BufferedResultSet> resultSets = new ArrayList<>(1);
         private String currentKey = "";
         private long resultBytes;
@@ -189,8 +227,10 @@ final class CallSegment {
         private String beginKey = "";
         private int dataStatementCount;
         private long changedRowCount;
-        private boolean hasLocked;
-        private boolean hasEndedTransaction;
+        private boolean hasLocked = root.getPlan().locksRowsInArguments();
+        private boolean hasWritten = hasLocked;
+        private boolean hasQueried;
+        private boolean hasEndedTransaction = isAutocommitted && hasArgumentData;
         private @Nullable Continuation continuation;
 
         Execution(CallPosition position) {
@@ -199,7 +239,14 @@ final class CallSegment {
         }
 
         void runStatements() {
-            root.getMemoryAccount().reserve(stack.getSizeBytes());
+            try {
+                root.getMemoryAccount().reserve(stack.getSizeBytes());
+            } catch (SqlException refusal) {
+                // The stack exists already, and is now counted. No handler could take an error between two statements.
+                if (!position.isStepwise()) {
+                    throw refusal;
+                }
+            }
             if (position.pendingResult() != null) {
                 runner.deliverResult(stack.getTop(), position.pendingResult());
             }
@@ -211,6 +258,7 @@ final class CallSegment {
                 // The transaction outlasts this statement, so it has to be a real one.
                 throw restartWithout(beginKey);
             }
+            setQueryPolicy(isInOpenTransaction && !hasWritten);
         }
 
         /** Returns false if the segment has to end before {@code request}. */
@@ -218,7 +266,7 @@ final class CallSegment {
             EmbeddedStatement statement = request.statement();
             Statement syntax = statement.syntax();
             currentKey = stack.getTop().getProgram().getPlanKey(statement);
-            hasMetHandler |= stack.getTop().getProgram().getBody().program().hasHandler();
+            recordHandlers(stack.getTop());
             if (syntax == null) {
                 runner.executeRequest(stack, request, null);
                 return true;
@@ -235,15 +283,11 @@ final class CallSegment {
                 return suspend(Continuation.STANDALONE);
             }
             Plan plan = findPlan(statement);
-            boolean usesData = plan == null
-                    || (plan.usesTransaction()
-                            && (!plan.isCall() || !plan.tableUses().isEmpty()));
-            if ((plan == null || plan.usesTransaction()) && !root.usesTransaction()) {
-                return suspend(position.isStepwise() && usesData ? Continuation.STANDALONE : Continuation.SEGMENT);
+            boolean usesTransaction = plan == null || plan.usesTransaction();
+            if (usesTransaction && !root.usesTransaction()) {
+                return suspend(position.isStepwise() ? Continuation.STANDALONE : Continuation.SEGMENT);
             }
-            if (usesData && position.isStepwise()) {
-                return suspend(Continuation.STANDALONE);
-            }
+            boolean usesData = usesTransaction && (plan == null || !plan.isCall() || plan.readsDataInArguments());
             if (usesData && needsNewSnapshot(plan)) {
                 return suspend(Continuation.SEGMENT);
             }
@@ -251,16 +295,30 @@ final class CallSegment {
             boolean isRefusedWrite = plan != null
                     && plan.needsWriteAccess()
                     && transaction.getCharacteristics().readOnly();
+            boolean writes = plan != null && mayWrite(plan);
+            if (usesData) {
+                setQueryPolicy(isInOpenTransaction && !writes);
+            }
             runner.executeRequest(stack, request, plan);
             if (usesData && !isRefusedWrite) {
                 dataStatementCount++;
                 hasEndedTransaction |= isAutocommitted && transactionStart == null;
-                if (plan != null && (plan.changesData() || plan.hasLockingRead())) {
+                if (writes || (plan != null && !plan.isCall() && plan.hasLockingRead())) {
                     hasLocked = true;
                     changedRowCount += Math.max(0, state.getRowCount());
                 }
+                hasWritten |= writes;
+                hasQueried |= plan != null && !writes && hasUnlockedRead(plan);
+                if (hasWritten && isInOpenTransaction && wouldLockQueriedRows()) {
+                    throw restartWithout(currentKey);
+                }
             }
             return true;
+        }
+
+        /** A write that has read many rows locks them, which would include those of the segment's queries. */
+        private boolean wouldLockQueriedRows() {
+            return hasQueried && root.getTransaction().getStatementControl().hasReadManyRows();
         }
 
         /** Returns null after an error, which executing the statement then passes to the handlers. */
@@ -291,6 +349,7 @@ final class CallSegment {
             return (plan != null && !state.getVariables().isAutocommitEnabled())
                     || isLong
                     || changedRowCount >= MAX_MERGED_ROW_COUNT
+                    || ((plan == null || mayWrite(plan)) && wouldLockQueriedRows())
                     || (hasLocked && control.canBlock())
                     || (hasEndedTransaction
                             && !characteristics.equals(
@@ -339,7 +398,7 @@ final class CallSegment {
                     && transaction.isInFirstStatement()
                     && !transaction.isExplicit()
                     && dataStatementCount == 0
-                    && !hasArgumentData();
+                    && !hasArgumentData;
             return transaction.hasState() && !isOwnSnapshot;
         }
 
@@ -350,7 +409,7 @@ final class CallSegment {
         }
 
         CallResult finish(ResultSink sink) {
-            boolean hasUsedData = dataStatementCount > 0 || hasEndedTransaction || hasArgumentData();
+            boolean hasUsedData = dataStatementCount > 0 || hasEndedTransaction || hasArgumentData;
             if (isAutocommitted && !hasUsedData) {
                 transaction.keepCharacteristics();
             }
@@ -395,6 +454,11 @@ final class CallSegment {
                         new ResultDescription(columns), Collections.singletonList(values.toArray()), true));
             }
         }
+    }
+
+    /** The statements of a nested procedure count by themselves. */
+    private static boolean mayWrite(Plan plan) {
+        return plan.isCall() ? plan.locksRowsInArguments() : plan.changesData();
     }
 
     private static boolean hasUnlockedRead(Plan plan) {

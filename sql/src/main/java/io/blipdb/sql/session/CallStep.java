@@ -13,21 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One statement of a CALL that takes several: a standalone statement of the procedure, or a segment that starts at
- * {@code position}. It is all that a replay of the statement needs.
- *
- * @param namedSource the prepared statement that a standalone EXECUTE names, bound to {@code variableNames}
+ * {@code position}. It holds nothing of the session's state, which a replay computes again.
  */
-record CallStep(
-        CallPosition position,
-        Statement syntax,
-        String planKey,
-        @Nullable StatementSource namedSource,
-        List<String> variableNames)
-        implements StatementSource {
+record CallStep(CallPosition position, Statement syntax, String planKey) implements StatementSource {
     static CallStep ofSegment(CallPosition position, boolean usesTransaction) {
         // Each procedure has plans of its own, because a plan remembers how long its executions take.
         String planKey = position.stack().getTop().getProgram().getPlanKeyPrefix() + usesTransaction;
-        return new CallStep(position, new Statement.ResumeCall(usesTransaction), planKey, null, List.of());
+        return new CallStep(position, new Statement.ResumeCall(usesTransaction), planKey);
     }
 
     boolean isSegment() {
@@ -42,21 +34,12 @@ record CallStep(
 
     @Override
     public @Nullable Object[] getParameters() {
-        return namedSource != null
-                ? namedSource.getParameters()
-                : position.stack().getTop().getVariables();
-    }
-
-    @Override
-    public @Nullable Object[] getConvertedParameters() {
-        return namedSource != null ? namedSource.getConvertedParameters() : getParameters();
+        return position.stack().getTop().getVariables();
     }
 
     @Override
     public Plan getPlan(PlanCache cache, PlanRequest request) {
-        return namedSource != null
-                ? namedSource.getPlan(cache, request)
-                : cache.getEmbeddedPlan(planKey, syntax, getVariableTypes(), request);
+        return cache.getEmbeddedPlan(planKey, syntax, getVariableTypes(), request);
     }
 
     List<SqlType> getVariableTypes() {

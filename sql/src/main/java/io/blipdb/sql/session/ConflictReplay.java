@@ -1,5 +1,7 @@
 package io.blipdb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ final class ConflictReplay {
     private final ExecutionControl control;
     private final FailureReply failureReply;
     private final Throwable conflict;
+    private @Nullable TransactionReplay replay;
     private boolean isFinished;
 
     ConflictReplay(Session session, ExecutionControl control, FailureReply failureReply, Throwable conflict) {
@@ -28,7 +31,7 @@ final class ConflictReplay {
     /** If {@code execution} is itself part of a replay, that one starts again. */
     void start(StatementExecution execution) {
         StatementRequest request = execution.getRequest();
-        TransactionReplay replay = request.findReplay();
+        replay = request.findReplay();
         isFinished = replay != null;
         if (replay == null) {
             session.setSuspendedExecution(execution);
@@ -49,11 +52,11 @@ final class ConflictReplay {
     private void finishReplay(StatementRequest request, int replayCount, @Nullable Throwable failure) {
         isFinished = true;
         session.setSuspendedExecution(null);
-        if (failure == null) {
+        if (failure != null) {
+            failureReply.sendError(Failures.preventsReplay(failure) ? failure : conflict);
+        } else if (!requireNonNull(replay).tryResumeCall()) {
             session.startStatement(
                     request.createRepetition(replayCount), control.isInterrupted() && !request.onlyEndsTransaction());
-        } else {
-            failureReply.sendError(Failures.preventsReplay(failure) ? failure : conflict);
         }
     }
 

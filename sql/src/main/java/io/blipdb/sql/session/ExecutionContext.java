@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.blipdb.program.Condition;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.AccountName;
@@ -51,6 +52,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,7 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
     private @Nullable Plan executedPlan;
     private @Nullable ProgramRunner programs;
     private @Nullable CallResult callResult;
+    private @Nullable NamedLockRequests namedLocks;
     private long assignedInsertId;
     private long generatedId;
     private boolean isStrict;
@@ -118,6 +121,10 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
             programs.startExecution();
             callResult = null;
         }
+        if (namedLocks != null) {
+            control.requireWorkerThread();
+            namedLocks.startExecution();
+        }
         inputs = null;
         startExecution(planParameters, planTransaction);
         isStrict = plan.strict();
@@ -129,6 +136,10 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
             if (generatedId != 0) {
                 state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
             }
+            releaseUnusedNamedLocks();
+        } catch (SqlException | TransactionException failure) {
+            releaseUnusedNamedLocks();
+            throw failure;
         } finally {
             getMemoryAccount().reset();
             if (spillFiles != null) {
@@ -144,6 +155,31 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
             getTransaction().getStatementControl().disableStatementRestart();
         }
         isRepeatable = false;
+        releaseUnusedNamedLocks();
+    }
+
+    /** Runs {@code acquisition}, which waits for the named lock {@code name}, once for all executions, and returns its result. */
+    boolean acquireNamedLock(String name, BooleanSupplier acquisition) {
+        if (!usesTransaction() || session.getRequest().getPlan().isDefinition()) {
+            preventRepetition();
+            return acquisition.getAsBoolean();
+        }
+        control.requireWorkerThread();
+        if (namedLocks == null) {
+            namedLocks = new NamedLockRequests(this, session.getUserLocks());
+        }
+        return namedLocks.acquireLock(name, acquisition);
+    }
+
+    /** See {@link NamedLockRequests#isAcquiredLater}. */
+    boolean isNamedLockAcquiredLater(String name) {
+        return namedLocks != null && namedLocks.isAcquiredLater(name);
+    }
+
+    private void releaseUnusedNamedLocks() {
+        if (namedLocks != null) {
+            namedLocks.releaseUnusedLocks();
+        }
     }
 
     @Override
@@ -204,6 +240,11 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
 
     @Override
     public void startCall(CallCommand call, List<TypedValue> arguments, ResultSink sink) {
+        if (namedLocks != null) {
+            // A repetition of the call would be another statement, which would acquire the locks of the arguments
+            // again.
+            preventRepetition();
+        }
         callResult = getPrograms().getSegment().startCall(call, arguments, sink);
     }
 

@@ -35,6 +35,10 @@ record FailureReply(
     /** Like {@link #sendFailure}, if the transaction certainly has not committed. */
     void sendError(Throwable cause) {
         SqlException error = describeFailure(cause);
+        ProcedureCall call = session.findCall();
+        if (call != null && !request.isReplay() && losesEarlierStatements(cause)) {
+            call.preventContinuation();
+        }
         undoStatement(error);
         attempt.restoreAutocommit();
         attempt.sendError(error, cause);
@@ -45,6 +49,18 @@ record FailureReply(
                 || (commits.isPending() && !(cause instanceof TransactionException))
                 || commits.hasEndedTransaction()
                 || (commits.hasCommittedPrevious() && Failures.endsTransaction(Failures.toSqlException(cause)));
+    }
+
+    /** In MySQL neither a commit nor the locks of earlier statements are lost, so no program is written to continue after that. */
+    private boolean losesEarlierStatements(Throwable cause) {
+        return (commits.isPending() && !position.ownsTransaction())
+                || Failures.hasReason(cause, TransactionException.Reason.LOCK_LOST);
+    }
+
+    /** As in MySQL, the handlers of a procedure find its transaction open after error 1412. */
+    private boolean endsTransaction(SqlException error) {
+        return Failures.endsTransaction(error)
+                && (error.getCode() != ErrorCode.TABLE_DEF_CHANGED || request.findCallStep() == null);
     }
 
     private SqlException describeFailure(Throwable cause) {
@@ -63,9 +79,9 @@ record FailureReply(
         boolean isRefusedWrite = error.getCode() == ErrorCode.CANT_EXECUTE_IN_READ_ONLY_TRANSACTION;
         boolean reportsOutcome =
                 commits.isPending() || (transaction.isAborted() && error.getCode() == ErrorCode.LOCK_DEADLOCK);
-        if (Failures.endsTransaction(error) && mayClientIgnoreError() && !reportsOutcome) {
+        if (endsTransaction(error) && mayClientIgnoreError() && !reportsOutcome) {
             transaction.abortIfOpen();
-        } else if (Failures.endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
+        } else if (endsTransaction(error) || (transaction.isOpen() && transaction.isAutocommitted())) {
             if (isRefusedWrite) {
                 transaction.keepCharacteristics();
             }

@@ -41,6 +41,17 @@ final class Failures {
         };
     }
 
+    /**
+     * Returns whether no handler may take {@code error}. A handler that took error 1235 would hide that the program does not do
+     * what it does on MySQL.
+     */
+    static boolean endsProgram(SqlException error) {
+        return switch (error.getCode()) {
+            case UNKNOWN_COM_ERROR, NOT_SUPPORTED_YET, QUERY_INTERRUPTED, SERVER_SHUTDOWN -> true;
+            default -> false;
+        };
+    }
+
     /** Returns whether {@code failure} ends a replay for another reason than a changed response. */
     static boolean preventsReplay(Throwable failure) {
         return isUnavailability(failure)

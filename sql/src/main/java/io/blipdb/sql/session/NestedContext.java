@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The context of one statement of a stored program. What has to outlive a restart belongs to the client's statement. */
@@ -95,11 +96,16 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
                         .build();
     }
 
-    /** The client's statement may be executed again or rolled back after these errors, so a handler could not rely on its writes.
-     * A handler that took error 1235 would hide that the program does not do what it does on MySQL. */
+    /**
+     * An error that does not follow from the data undoes the client's statement, so a handler could not rely on the earlier
+     * writes. A stepwise segment has none, and is the repetition in which a procedure gets such an error.
+     */
     @Override
     public Condition toHandledCondition(SqlException error) {
-        if (error.isTransient() || Failures.endsTransaction(error) || error.getCode() == ErrorCode.NOT_SUPPORTED_YET) {
+        boolean isStepwise = invoker == null && runner.isStepwise();
+        if (Failures.endsProgram(error)
+                || Failures.endsTransaction(error)
+                || (error.isTransient() && (!isStepwise || getControl().isInterrupted()))) {
             throw error;
         }
         return ProgramException.toCondition(error);
@@ -201,6 +207,17 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     public void preventRepetition() {
         requireOwnStatement();
         root.preventRepetition();
+    }
+
+    @Override
+    boolean acquireNamedLock(String name, BooleanSupplier acquisition) {
+        requireOwnStatement();
+        return root.acquireNamedLock(name, acquisition);
+    }
+
+    @Override
+    boolean isNamedLockAcquiredLater(String name) {
+        return root.isNamedLockAcquiredLater(name);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.sql.executor.ResultSink;
+import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
@@ -57,7 +58,7 @@ final class NestedWrite implements ResultSink {
         CallStep step = session.getState().findProgramScope() == null
                 ? null
                 : session.getRequest().findCallStep();
-        if (step != null && step.namedSource() == null) {
+        if (step != null && !(step.syntax() instanceof SessionStatement.Execute)) {
             return engine.getPlanCache().createUncachedPlan(statement, step.getVariableTypes(), request);
         }
         return engine.getPlanCache().createUncachedPlan(statement, parameters, request);

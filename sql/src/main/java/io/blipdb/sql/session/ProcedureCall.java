@@ -14,16 +14,13 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.tree.EmbeddedStatement;
-import io.blipdb.sql.parser.tree.SessionStatement;
-import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.plan.Plan;
-import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.program.CallPosition;
 import io.blipdb.sql.session.program.CallResult;
-import io.blipdb.sql.session.program.Frame;
 import io.blipdb.sql.session.program.ResultCollector;
 import io.blipdb.sql.session.program.StatementResult;
+import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.type.codec.CellSelection;
 import java.time.Duration;
@@ -39,21 +36,35 @@ import org.jspecify.annotations.Nullable;
  * stands in for the session's client meanwhile, to receive their replies. It lives on the connection's event loop.
  *
  * <p>A router can repeat the request until something of it has committed. Any commit but the last therefore pins the session.
+ *
+ * <p>Each statement is a checkpoint: its {@link CallStep}, or the client's request with its arguments, together with the state
+ * that the session has after a rollback of the statement, or a replay up to it.
  */
 final class ProcedureCall extends ForwardingClient {
     private static final Duration REPEATED_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(1);
 
     private final Session session;
     private final StatementRequest request;
-    private final MemoryAccount memory = new MemoryAccount();
-    private CallStep step;
+    private final MemoryAccount rowMemory = new MemoryAccount();
+
+    /** A segment counts the stack by itself. */
+    private final MemoryAccount stackMemory = new MemoryAccount();
+
+    /** Null while the statement is the client's CALL, which evaluates the arguments. */
+    private @Nullable CallStep step;
 
     /** Present while a standalone statement produces rows for the procedure. */
     private @Nullable ResultCollector collector;
 
     private EmbeddedStatement.Usage usage = EmbeddedStatement.Usage.STATEMENT;
     private List<ResultColumn> columns = List.of();
-    private @Nullable SqlException lostTransactionError;
+    private boolean isResumable = true;
+    private boolean hasSentRows;
+
+    /** The number of the latest statements of which the client has received nothing. */
+    private int hiddenStepCount;
+
+    private int resumptionCount;
     private boolean isInterrupted;
     private boolean hasCommitted;
 
@@ -63,19 +74,13 @@ final class ProcedureCall extends ForwardingClient {
     /** The account's MAX_STATEMENT_TIME, which covers the whole call, or 0. */
     private long timeoutMillis;
 
-    /** Takes over {@code request}, whose first statement has left the call at {@code position}. */
-    ProcedureCall(
-            Session session,
-            StatementRequest request,
-            CallPosition position,
-            boolean isInterrupted,
-            boolean hasCommitted) {
+    /** Takes over {@code request}, whose first execution has not ended the call. */
+    ProcedureCall(Session session, StatementRequest request, boolean isInterrupted, boolean hasCommitted) {
         super(session.getClient());
         this.session = session;
         this.request = request;
         this.isInterrupted = isInterrupted;
         this.hasCommitted = hasCommitted;
-        step = CallStep.ofSegment(position, false);
         session.setCall(this);
     }
 
@@ -111,12 +116,14 @@ final class ProcedureCall extends ForwardingClient {
     }
 
     void releaseMemory() {
-        memory.reset();
+        rowMemory.reset();
+        stackMemory.reset();
     }
 
     /** Continues after a segment, or after a standalone CALL that has evaluated its arguments. */
     void completeSegment(CallResult result, UpdateResult updateResult) {
         result.resultSets().forEach(getDelegate()::sendResultSet);
+        countStep(result.resultSets().isEmpty());
         CallResult.Suspension suspension = result.suspension();
         if (suspension == null) {
             finishCall(result.error(), updateResult);
@@ -125,31 +132,59 @@ final class ProcedureCall extends ForwardingClient {
         CallPosition position = suspension.position();
         switch (suspension.continuation()) {
             case STANDALONE -> scheduleStep(() -> startStandalone(position));
-            case SEGMENT -> scheduleStep(() -> startSegment(position, true, false));
+            case SEGMENT -> scheduleStep(() -> startSegment(position, !position.isStepwise(), false));
             case AUTOCOMMIT_SEGMENT -> scheduleStep(() -> startSegment(position, true, true));
             case NESTED_CALL ->
                 scheduleStep(() ->
-                        startSegment(step.position().withFrame(position.stack().getTop()), false, false));
+                        startSegment(getPosition().withFrame(position.stack().getTop()), false, false));
         }
     }
 
     /**
-     * Executes the segment at {@code start} again, one statement at a time, because only that tells which one has the lock
-     * error. If {@code error} has rolled back a transaction from before the segment, its first statement gets that instead.
+     * Executes the current segment again, one statement at a time, because only that tells which one has failed.
+     *
+     * @param hasTimedOut whether the segment has waited for a row lock for all of its timeout
      */
-    void repeatStepwise(CallPosition start, SqlException error, boolean wasAutocommitted) {
-        lostTransactionError = error.getCode() == ErrorCode.LOCK_DEADLOCK && !wasAutocommitted ? error : null;
-        sinceLockTimeout = error.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT ? Stopwatch.createStarted() : null;
-        scheduleStep(() -> startSegment(start.toStepwise(), false, false));
+    void repeatStepwise(boolean hasTimedOut) {
+        sinceLockTimeout = hasTimedOut ? Stopwatch.createStarted() : null;
+        scheduleStep(
+                step == null
+                        ? () -> startCall(true)
+                        : () -> startSegment(getPosition().toStepwise(), false, false));
+    }
+
+    /** Returns whether the last {@code stepCount} statements can be replaced by another execution, with other results. */
+    boolean canDiscardSteps(int stepCount) {
+        return stepCount <= hiddenStepCount && resumptionCount < RestartPolicy.MAX_REPLAY_COUNT;
+    }
+
+    /** Continues at {@code first}, the earliest of the last {@code stepCount} statements, which a replay has omitted. */
+    void resumeAt(RecordedStatement first, int stepCount) {
+        hiddenStepCount -= stepCount;
+        resumptionCount++;
+        super.discardResultSet();
+        scheduleStep(() -> {
+            if (first.preparedSource() instanceof CallStep recorded) {
+                startStep(recorded, first.text(), first.trace().offset());
+            } else {
+                startCall(first.isStepwise());
+            }
+        });
+    }
+
+    /** Keeps the error of the current statement from CONTINUE handlers. */
+    void preventContinuation() {
+        isResumable = false;
     }
 
     @Override
     public void startResultSet(ResultDescription description) {
         if (usage == EmbeddedStatement.Usage.STATEMENT) {
+            hasSentRows = true;
             super.startResultSet(description);
         } else {
             columns = description.getColumns();
-            collector = new ResultCollector(columns.size(), usage, memory::reserve);
+            collector = new ResultCollector(columns.size(), usage, rowMemory::reserve);
         }
     }
 
@@ -192,16 +227,11 @@ final class ProcedureCall extends ForwardingClient {
     @Override
     public void finishWithError(SqlException error) {
         super.discardResultSet();
-        ErrorCode code = error.getCode();
-        if (code == ErrorCode.UNKNOWN_COM_ERROR && hasCommitted) {
+        if (error.getCode() == ErrorCode.UNKNOWN_COM_ERROR && hasCommitted) {
             // The error would tell the client that nothing has happened.
             session.setCall(null);
             abandon();
-        } else if (step.isSegment()
-                || code == ErrorCode.UNKNOWN_COM_ERROR
-                || code == ErrorCode.NOT_SUPPORTED_YET
-                || code == ErrorCode.QUERY_INTERRUPTED
-                || code == ErrorCode.SERVER_SHUTDOWN) {
+        } else if (isInSegment() || Failures.endsProgram(error)) {
             finishCall(error, UpdateResult.EMPTY);
         } else {
             completeStandalone(error);
@@ -211,7 +241,7 @@ final class ProcedureCall extends ForwardingClient {
     @Override
     public @Nullable CompletableFuture<@Nullable CommitTag> prepareCommit(PendingCommit commit) {
         hasCommitted = true;
-        return step.isSegment() && commit.isFinal()
+        return isInSegment() && commit.isFinal()
                 ? super.prepareCommit(commit.withContinuation(request.hasNextStatement(), request.getEndOffset()))
                 : pinForCommit(getDelegate());
     }
@@ -244,8 +274,10 @@ final class ProcedureCall extends ForwardingClient {
                 hasRows ? requireNonNull(collector).getRows() : List.of(),
                 conditions,
                 failure,
-                state.getRowCount());
-        scheduleStep(() -> startSegment(step.position().withResult(result), false, false));
+                state.getRowCount(),
+                isResumable);
+        countStep(!hasSentRows);
+        scheduleStep(() -> startSegment(getPosition().withResult(result), false, false));
     }
 
     /** Each step is a task of its own, so that a long call delays no other connection. */
@@ -267,61 +299,66 @@ final class ProcedureCall extends ForwardingClient {
     }
 
     private void startSegment(CallPosition position, boolean usesTransaction, boolean forcesAutocommit) {
-        usage = EmbeddedStatement.Usage.STATEMENT;
         session.getState().getTransaction().setAutocommitForced(forcesAutocommit);
         startStep(CallStep.ofSegment(position, usesTransaction), request.getRequestText(), request.getOffset());
     }
 
     private void startStandalone(CallPosition position) {
-        Frame frame = position.stack().getTop();
-        EmbeddedStatement statement =
-                requireNonNull(frame.getInterpreter().advance()).statement();
-        Statement syntax = requireNonNull(statement.syntax());
-        String planKey = frame.getPlanKey(statement);
-        usage = statement.usage();
-        try {
-            SqlException error = lostTransactionError;
-            if (error != null) {
-                lostTransactionError = null;
-                throw error;
-            }
-            if (syntax instanceof SessionStatement.Execute execute) {
-                PreparedStatement prepared =
-                        session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
-                startStep(
-                        new CallStep(
-                                position,
-                                syntax,
-                                planKey,
-                                StatementRequest.bindVariables(prepared, execute, session),
-                                execute.variableNames()),
-                        prepared.getText(),
-                        0);
-            } else {
-                startStep(
-                        new CallStep(position, syntax, planKey, null, List.of()),
-                        RequestText.ofDecoded(statement.text()),
-                        0);
-            }
-        } catch (SqlException error) {
-            startSegment(position.withResult(StatementResult.ofError(error)), false, false);
-        }
+        EmbeddedStatement statement = getNextStatement(position);
+        String planKey = position.stack().getTop().getPlanKey(statement);
+        startStep(
+                new CallStep(position, requireNonNull(statement.syntax()), planKey),
+                RequestText.ofDecoded(statement.text()),
+                0);
+    }
+
+    private void startCall(boolean isStepwise) {
+        setStep(null);
+        session.startStatement(request.createCallRepetition(isStepwise));
     }
 
     private void startStep(CallStep next, RequestText text, int offset) {
+        setStep(next);
+        if (next.position().pendingResult() == null) {
+            rowMemory.reset();
+        }
+        stackMemory.reset();
+        if (next.isSegment() || stackMemory.tryReserve(next.position().stack().getSizeBytes())) {
+            session.startStatement(StatementRequest.ofSource(text, offset, next));
+        } else {
+            var error = new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "the variables and cursors of waiting procedures exceed the memory of statements");
+            startSegment(next.position().withResult(StatementResult.ofError(error)), false, false);
+        }
+    }
+
+    private void setStep(@Nullable CallStep next) {
         step = next;
+        usage = isInSegment()
+                ? EmbeddedStatement.Usage.STATEMENT
+                : getNextStatement(getPosition()).usage();
         collector = null;
         columns = List.of();
-        if (next.position().pendingResult() == null) {
-            memory.reset();
-        }
-        if (!next.isSegment() && !memory.tryReserve(next.position().stack().getSizeBytes())) {
-            failCall(new SqlException(
-                    ErrorCode.OUT_OF_RESOURCES,
-                    "the variables and cursors of waiting procedures exceed the memory of statements"));
-            return;
-        }
-        session.startStatement(StatementRequest.ofSource(text, offset, next));
+        isResumable = true;
+        hasSentRows = false;
+    }
+
+    private static EmbeddedStatement getNextStatement(CallPosition position) {
+        return requireNonNull(position.stack().getTop().getInterpreter().advance())
+                .statement();
+    }
+
+    private CallPosition getPosition() {
+        return requireNonNull(step).position();
+    }
+
+    private boolean isInSegment() {
+        return step == null || step.isSegment();
+    }
+
+    private void countStep(boolean isHidden) {
+        hiddenStepCount = isHidden ? hiddenStepCount + 1 : 0;
     }
 
     private void failCall(SqlException error) {
@@ -332,6 +369,18 @@ final class ProcedureCall extends ForwardingClient {
 
     private void finishCall(@Nullable SqlException error, UpdateResult updateResult) {
         session.getState().getTransaction().setAutocommitForced(false);
+        if (error != null && error.getCode() == ErrorCode.TABLE_DEF_CHANGED) {
+            // The transaction was kept for the handlers. A client takes this error for its rollback.
+            session.getState().getTransaction().rollback();
+            session.getRecorder().clearIfEnded();
+            session.runAfterLockRelease(
+                    session.getState().getTransaction().getLockRelease(), () -> answerClient(error, updateResult));
+        } else {
+            answerClient(error, updateResult);
+        }
+    }
+
+    private void answerClient(@Nullable SqlException error, UpdateResult updateResult) {
         session.setCall(null);
         session.getAudit().recordResult(request, error, updateResult.affectedRowCount());
         if (error != null) {

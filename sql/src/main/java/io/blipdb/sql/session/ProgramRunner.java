@@ -100,6 +100,14 @@ final class ProgramRunner {
     void startExecution() {
         usedClaimCount = 0;
         hasRunPrograms = false;
+        if (segment != null) {
+            segment.startExecution();
+        }
+    }
+
+    /** See {@link StatementRequest#isStepwise}. */
+    boolean isStepwise() {
+        return session.getRequest().isStepwise();
     }
 
     /** Undoes what the programs have done to system variables and to ROW_COUNT(). */
@@ -279,9 +287,24 @@ final class ProgramRunner {
 
     /** Returns the plan of {@code statement}, which belongs to the program of {@code frame}. */
     Plan planStatement(EmbeddedStatement statement, Frame frame) {
-        Catalog catalog = root.usesTransaction()
-                ? session.getEngine().getLocalCatalog().getAtSnapshot(root.getTransaction())
-                : getLatestCatalog();
+        if (!root.usesTransaction()) {
+            return planInCatalog(statement, frame, getLatestCatalog());
+        }
+        Catalog catalog = session.getEngine().getLocalCatalog().getAtSnapshot(root.getTransaction());
+        try {
+            return planInCatalog(statement, frame, catalog);
+        } catch (SqlException error) {
+            Catalog latest = getLatestCatalog();
+            if (latest.getVersion() <= catalog.getVersion()) {
+                throw error;
+            }
+            // If the statement is valid in the latest catalog, an unknown table or column would be a misleading answer.
+            var _ = planInCatalog(statement, frame, latest);
+            throw new SqlException(ErrorCode.TABLE_DEF_CHANGED).withCause(error);
+        }
+    }
+
+    private Plan planInCatalog(EmbeddedStatement statement, Frame frame, Catalog catalog) {
         return session.getEngine()
                 .getPlanCache()
                 .getEmbeddedPlan(
@@ -369,7 +392,9 @@ final class ProgramRunner {
             initialSettings = state.getVariables().copySettings();
         }
         SqlMode sessionMode = state.getVariables().getSqlMode();
-        if (transaction != null && root.getPlan().changesData()) {
+        if (transaction != null
+                && root.getPlan().changesData()
+                && (!invokers.isEmpty() || state.getTransaction().isAutocommitted())) {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }

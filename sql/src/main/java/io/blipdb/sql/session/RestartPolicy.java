@@ -14,7 +14,7 @@ final class RestartPolicy {
     private static final int MAX_LONG_STATEMENT_RETRY_COUNT = 10;
 
     /** Each lost attempt means that another transaction has committed, so this only bounds starvation. */
-    private static final int MAX_REPLAY_COUNT = 1000;
+    static final int MAX_REPLAY_COUNT = 1000;
 
     /** A call that has failed this often takes its locks by itself, so that no failure of another one can fail it. */
     private static final int MAX_CHAINED_ATTEMPT_COUNT = 4;
@@ -28,6 +28,8 @@ final class RestartPolicy {
         REPLAN,
         /** The statement is its whole transaction, which is rolled back. */
         RETRY,
+        /** The statement is a segment of a CALL, which is undone and repeated one statement at a time. */
+        REPEAT_STEPWISE,
         /** The error is the answer, after an implicit commit or a validation of what the statement has read. */
         DEFER_ERROR,
         IGNORE,
@@ -74,6 +76,9 @@ final class RestartPolicy {
         if (!isCatalogCurrent && mayStemFromStaleCatalog(step, cause, position)) {
             return Recovery.REPLAN;
         }
+        if (needsStepwiseRepetition(step, cause)) {
+            return Recovery.REPEAT_STEPWISE;
+        }
         boolean isDeferred = step == StatementStep.PLAN
                 ? cause instanceof ImplicitCommitException
                 : step == StatementStep.EXECUTE
@@ -110,6 +115,25 @@ final class RestartPolicy {
                 && !control.isInterrupted()
                 && request.getReplayCount()
                         < (control.isLongRunning() ? MAX_LONG_STATEMENT_RETRY_COUNT : MAX_REPLAY_COUNT);
+    }
+
+    /**
+     * Only the statement that has failed may get the error, and those before it keep their effects. A replay that fails leaves no
+     * transaction in which to find that statement, so the replay comes first only if no handler could tell the statements apart.
+     */
+    private boolean needsStepwiseRepetition(StatementStep step, Throwable cause) {
+        if (!attempt.isMergedSegment() || !attempt.isRepeatable() || control.isInterrupted()) {
+            return false;
+        }
+        boolean isUncommitted = cause instanceof TransactionException
+                ? !Failures.hasReason(cause, TransactionException.Reason.OUTCOME_UNKNOWN)
+                : step != StatementStep.COMMIT
+                        && (cause instanceof SqlException || cause instanceof StackOverflowError);
+        if (!isUncommitted) {
+            return false;
+        }
+        SqlException error = Failures.toSqlException(cause);
+        return !Failures.endsProgram(error) && (!canReplay(cause) || attempt.hasHandlerFor(error));
     }
 
     private boolean canRetry(StatementPosition position) {

@@ -184,9 +184,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         long result = context.getInputs()
                 .getValue(createLockSource(StatementInputs.Kind.NAMED_LOCK, name), Long.class, () -> {
                     context.pinRequest();
-                    context.preventRepetition();
-                    context.confirmLogin();
-                    return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly) ? 1L : 0L;
+                    boolean isGranted = context.acquireNamedLock(name, () -> {
+                        context.confirmLogin();
+                        session.getRecorder().noteNamedLock();
+                        return session.getUserLocks().acquireLock(name, timeout, context::sleepInterruptibly);
+                    });
+                    return isGranted ? 1L : 0L;
                 });
         session.getRecorder().noteNamedLock();
         if (result == 1) {
@@ -215,7 +218,9 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
         context.requireOwnStatement();
         control.requireWorkerThread();
         context.confirmLogin();
-        long ownerId = requireNonNullElse(session.getUserLocks().findOwner(name), 0L);
+        long ownerId = context.isNamedLockAcquiredLater(name)
+                ? 0
+                : requireNonNullElse(session.getUserLocks().findOwner(name), 0L);
         StatementInputs.Source source = createLockSource(StatementInputs.Kind.NAMED_LOCK_OWNER, name);
         if (ownerId == session.getId()) {
             if (session.getMigration().isLockAcquiredLater(name)) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.program.Condition;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
@@ -10,6 +11,7 @@ import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.MissingTableException;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.expression.StatementInputs;
@@ -323,13 +325,49 @@ final class StatementAttempt implements ResultSink {
         }
     }
 
-    /** Ends the request with {@code error}, unless the handlers of a procedure may take it. */
     private void answerWithError(SqlException error) {
+        session.getAudit().recordResult(request, error, 0);
+        client.finishWithError(error);
+    }
+
+    /** Returns whether the statement is a segment of a CALL that may consist of several statements with data. */
+    boolean isMergedSegment() {
+        if (request.isStepwise() || request.isReplay()) {
+            return false;
+        }
+        CallStep step = request.findCallStep();
+        if (step != null) {
+            return step.isSegment();
+        }
+        CallSegment segment = findSegment();
+        return segment != null
+                && segment.hasEnteredProcedure()
+                && request.getPlan().isCall();
+    }
+
+    /** Returns whether a handler of a procedure might take {@code error} from a statement of this segment. */
+    boolean hasHandlerFor(SqlException error) {
+        Condition condition = ProgramException.toCondition(error);
+        CallSegment segment = findSegment();
+        CallStep step = request.findCallStep();
+        return (segment != null && segment.hasHandlerFor(condition))
+                || (step != null && step.position().stack().hasHandlerFor(condition));
+    }
+
+    private @Nullable CallSegment findSegment() {
         ProgramRunner programs = context.findPrograms();
-        CallSegment segment = programs != null ? programs.findSegment() : null;
-        if (segment == null || !new CallReply(session, request, control).tryRepeatStepwise(error, segment)) {
-            session.getAudit().recordResult(request, error, 0);
-            client.finishWithError(error);
+        return programs == null ? null : programs.findSegment();
+    }
+
+    /** Undoes a failed execution within an open transaction, including its reads and the locks that it has yet to request. */
+    void discardExecution() {
+        rollBack();
+        Transaction transaction = state.getTransaction().findTransaction();
+        if (transaction != null) {
+            transaction.getStatementControl().cancelStatement();
+            if (savepoint != null) {
+                transaction.getStatementControl().restartStatement();
+            }
         }
     }
 

@@ -39,6 +39,7 @@ final class StatementPipeline {
 
     private boolean isCatalogCurrent;
     private boolean needsWorker;
+    private boolean repeatsStepwise;
 
     StatementPipeline(Session session, StatementRequest request, ExecutionControl control, StatementAttempt attempt) {
         this.session = session;
@@ -110,7 +111,7 @@ final class StatementPipeline {
         }
         Recovery recovery = getRestartPolicy().chooseRecovery(step, cause, position, isCatalogCurrent);
         failure = switch (recovery) {
-            case RESTART, DEFER_ERROR, FAIL -> cause;
+            case RESTART, REPEAT_STEPWISE, DEFER_ERROR, FAIL -> cause;
             case MOVE_TO_WORKER, REPLAN, RETRY, IGNORE -> null;
         };
         needsWorker = cause instanceof WouldBlockException;
@@ -119,6 +120,7 @@ final class StatementPipeline {
             case RESTART -> StatementStep.AWAIT_RESTART;
             case REPLAN -> StatementStep.REFRESH_CATALOG;
             case RETRY -> rollBackForRetry();
+            case REPEAT_STEPWISE -> rollBackSegment();
             case DEFER_ERROR -> step.getNext();
             case IGNORE -> finishStep(step);
             case FAIL -> StatementStep.REPLY;
@@ -130,7 +132,8 @@ final class StatementPipeline {
     ConflictReplay reply() {
         session.getState().getUserVariables().commitAssignments();
         Throwable cause = failure;
-        boolean replaysTransaction = cause != null && getRestartPolicy().canReplay(cause);
+        boolean replaysTransaction =
+                cause != null && !repeatsStepwise && getRestartPolicy().canReplay(cause);
         // After an unknown outcome the session closes, and a routed one passes its locks on.
         if (!replaysTransaction
                 && (cause == null || !Failures.hasReason(cause, TransactionException.Reason.OUTCOME_UNKNOWN))) {
@@ -144,11 +147,17 @@ final class StatementPipeline {
         if (cause == null) {
             attempt.auditSuccess();
         }
-        if (!session.endStatement(request, !replaysTransaction)) {
+        if (!session.endStatement(request, !replaysTransaction && !repeatsStepwise)) {
             return null;
         }
         if (cause == null) {
             attempt.sendResult();
+            return null;
+        }
+        if (repeatsStepwise) {
+            // The repetition must find the conditions of the previous statement.
+            session.getState().swapDiagnostics();
+            new CallReply(session, request, control).repeatStepwise(cause);
             return null;
         }
         var failureReply = new FailureReply(session, request, attempt, commits, position);
@@ -348,6 +357,20 @@ final class StatementPipeline {
         transaction.rollbackForRetry();
         attempt.discardEffects();
         return StatementStep.BEGIN;
+    }
+
+    /** Returns the session to its state before the statement. Whatever the failure, the earlier statements of a transaction remain. */
+    private StatementStep rollBackSegment() {
+        repeatsStepwise = true;
+        if (position.ownsTransaction()) {
+            var _ = rollBackForRetry();
+        } else {
+            attempt.discardExecution();
+            if (position == StatementPosition.FIRST) {
+                transaction.undoFirstStatement();
+            }
+        }
+        return StatementStep.REPLY;
     }
 
     private RestartPolicy getRestartPolicy() {

@@ -54,6 +54,7 @@ final class StatementRequest {
     private int endOffset;
     private boolean hasNextStatement;
     private boolean isRefusedBatch;
+    private boolean isStepwise;
     private @Nullable StatementSource source;
     private @Nullable Plan plan;
     private @Nullable Object @Nullable [] parameters;
@@ -104,6 +105,7 @@ final class StatementRequest {
         StatementRequest request =
                 new StatementRequest(statement.text(), statement.trace().offset(), statement.preparedSource());
         request.replay = replay;
+        request.isStepwise = statement.isStepwise();
         request.originalTrace = statement.trace();
         return request;
     }
@@ -112,11 +114,24 @@ final class StatementRequest {
     StatementRequest createRepetition(int newReplayCount) {
         StatementRequest request = new StatementRequest(text, offset, preparedSource, startNanos);
         request.replayCount = newReplayCount;
+        request.isStepwise = isStepwise;
         return request;
     }
 
+    /** Returns this CALL for another execution from its start, with the given {@link #isStepwise}. */
+    StatementRequest createCallRepetition(boolean newIsStepwise) {
+        StatementRequest request = createRepetition(replayCount + 1);
+        request.isStepwise = newIsStepwise;
+        return request;
+    }
+
+    /** Returns whether the statement is a CALL that only evaluates its arguments, or a segment that uses no data. */
+    boolean isStepwise() {
+        return preparedSource instanceof CallStep step ? step.position().isStepwise() : isStepwise;
+    }
+
     RecordedStatement toRecordedStatement(StatementTrace trace) {
-        return new RecordedStatement(text, preparedSource, trace);
+        return new RecordedStatement(text, preparedSource, isStepwise, trace);
     }
 
     /** Estimates what a record retains. The statements of one request share its text. */
@@ -163,7 +178,7 @@ final class StatementRequest {
 
     /** Returns the variables that EXECUTE has bound to the placeholders, or an empty list for any other statement. */
     List<String> getBoundVariableNames() {
-        return preparedSource instanceof CallStep step ? step.variableNames() : boundVariableNames;
+        return boundVariableNames;
     }
 
     RequestText getRequestText() {
@@ -181,6 +196,9 @@ final class StatementRequest {
     /** Makes {@link #getPlan} return a plan for {@code catalog}. */
     Plan resolvePlan(Session session, Catalog catalog, boolean canBlock) {
         if (plan == null || plan.catalogVersion() != catalog.getVersion()) {
+            if (source instanceof CallStep step && step.syntax() instanceof SessionStatement.Execute execute) {
+                source = bindNamedStatement(execute, session);
+            }
             Plan newPlan = source == null
                     ? planText(session, catalog, canBlock)
                     : planSource(source, session, catalog, canBlock);
@@ -399,17 +417,11 @@ final class StatementRequest {
 
     private StatementSource bindNamedStatement(SessionStatement.Execute execute, Session session) {
         PreparedStatement statement = session.getPreparedStatements().getNamedStatement(execute.name(), "EXECUTE");
-        StatementSource bound = bindVariables(statement, execute, session);
-        namedSql = statement.getSql();
-        boundVariableNames = execute.variableNames();
-        return bound;
-    }
-
-    static StatementSource bindVariables(
-            PreparedStatement statement, SessionStatement.Execute execute, Session session) {
         if (execute.variableNames().size() != statement.getParameterCount()) {
             throw new SqlException(ErrorCode.WRONG_ARGUMENTS, "EXECUTE");
         }
+        namedSql = statement.getSql();
+        boundVariableNames = execute.variableNames();
         return statement.bindVariables(execute.variableNames().stream()
                 .map(session.getState().getUserVariables()::getValue)
                 .toList());

@@ -90,7 +90,7 @@ final class TransactionRecorder {
     }
 
     void noteExecution(Plan plan) {
-        if (isActive && (plan.changesData() || plan.hasLockingRead())) {
+        if (isActive && ((plan.changesData() && !plan.isCall()) || plan.hasLockingRead())) {
             hasOnlyRead = false;
         }
     }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes recorded statements again with their recorded inputs and without output. If each response has its recorded
  * digest, the client cannot tell that the transaction now has a later snapshot, so it continues.
+ *
+ * <p>The latest statements of a running CALL may have shown the client nothing. If one of those differs, the replay ends before it,
+ * and the call continues from there.
  */
 final class TransactionReplay {
     interface CompletionHandler {
@@ -33,6 +36,11 @@ final class TransactionReplay {
     private final SessionSettings initialSettings;
     private final SessionStatus initialStatus;
     private int replayCount;
+
+    /** The first of the {@link #omittedCount} statements at the end of the record that the running CALL executes anew. */
+    private @Nullable RecordedStatement firstOmitted;
+
+    private int omittedCount;
 
     /**
      * @param statements those that follow the session's current record
@@ -54,8 +62,24 @@ final class TransactionReplay {
 
     /** Rolls back, and starts from the first statement of the session's record. */
     void restart() {
+        restart(0);
+    }
+
+    /** Returns false unless the replay has ended within a CALL, which then continues in place of the suspended statement. */
+    boolean tryResumeCall() {
+        if (firstOmitted != null) {
+            requireNonNull(session.findCall()).resumeAt(firstOmitted, omittedCount);
+        }
+        return firstOmitted != null;
+    }
+
+    /** The last {@code droppedCount} statements of the record are not replayed. */
+    private void restart(int droppedCount) {
         TransactionRecord record = requireNonNull(session.getRecorder().findRecord());
-        record.getStatements().reversed().forEach(remainingStatements::addFirst);
+        record.getStatements()
+                .subList(0, record.getStatementCount() - droppedCount)
+                .reversed()
+                .forEach(remainingStatements::addFirst);
         replayCount++;
         session.getEngine().getCounter(StatusCounter.TRANSACTION_REPLAYS).increment();
         session.getState()
@@ -82,8 +106,20 @@ final class TransactionReplay {
      */
     void compareResponse(StatementRequest request, @Nullable StatementTrace trace, @Nullable Throwable failure) {
         if (trace != null
-                && trace.hasSameResponse(remainingStatements.removeFirst().trace())) {
+                && trace.hasSameResponse(remainingStatements.getFirst().trace())) {
+            remainingStatements.removeFirst();
             scheduleNextStatement();
+            return;
+        }
+        ProcedureCall call = session.findCall();
+        if (trace != null
+                && trace.transientError() == null
+                && call != null
+                && call.canDiscardSteps(omittedCount + remainingStatements.size())) {
+            firstOmitted = remainingStatements.getFirst();
+            omittedCount += remainingStatements.size();
+            remainingStatements.clear();
+            restart(1);
             return;
         }
         session.getEngine().getCounter(StatusCounter.REPLAY_MISMATCHES).increment();

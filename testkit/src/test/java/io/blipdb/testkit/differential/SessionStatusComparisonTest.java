@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -133,7 +132,6 @@ class SessionStatusComparisonTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "call_of_function_starts_transaction", message = "BlipDB: .*error 1568")
     void callOfAFunctionWithoutTablesStartsNoTransaction() throws Exception {
         functionStartsATransactionOnlyIfItUsesATable(
                 "CREATE PROCEDURE ignore_value(value INT) DO 1; CALL ignore_value(get_one())");

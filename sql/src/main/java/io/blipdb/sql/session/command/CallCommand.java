@@ -21,6 +21,7 @@ import io.blipdb.sql.parser.tree.ProgramVariable;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
 import io.blipdb.sql.routine.CompiledProgram;
+import io.blipdb.sql.routine.ProgramEffects;
 import io.blipdb.sql.session.state.PlanningSettings;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
@@ -35,10 +36,22 @@ import java.util.List;
  * @param outputs one for each OUT and INOUT parameter
  */
 public record CallCommand(
-        ExecutableStatement.Kind kind, CompiledProgram program, ValueList arguments, List<Output> outputs)
+        ExecutableStatement.Kind kind,
+        CompiledProgram program,
+        ValueList arguments,
+        FunctionAccess functionAccess,
+        List<Output> outputs)
         implements ExecutableStatement {
     /** {@code argument} is a user variable, a variable of the calling program, or a placeholder. */
     public record Output(int slot, ExpressionNode argument) {}
+
+    /** What the stored functions in the arguments may do to tables. */
+    public enum FunctionAccess {
+        NONE,
+        READ,
+        /** A write or a locking read. */
+        LOCK
+    }
 
     /** The procedure's statements are planned when they are reached, so any CALL counts as a write. */
     public static CallCommand planCall(Statement.Call call, PlanningContext planning) {
@@ -49,7 +62,6 @@ public record CallCommand(
                 CompiledProgram.ofRoutine(planning.getCatalog().getRoutine(ProgramKind.PROCEDURE, name));
         procedure.checkArgumentCount(call.arguments().size());
         planning.recordDescriptorRead(CatalogKeys.encodeRoutineKey(ProgramKind.PROCEDURE, name));
-        planning.recordProgramUse(procedure);
         List<ExpressionNode> inputs = new ArrayList<>();
         List<Output> outputs = new ArrayList<>();
         for (int slot = 0; slot < procedure.getParameterCount(); slot++) {
@@ -65,7 +77,13 @@ public record CallCommand(
                     .deriveFromContext(argument, procedure.getVariableTypes().get(slot), DerivedType.Usage.ASSIGNED);
             inputs.add(parameter.role() == ProgramVariable.Role.OUT ? ExpressionNode.Literal.NULL : argument);
         }
-        return new CallCommand(Kind.WRITE, procedure, ValueList.planExpressions(inputs, planning), outputs);
+        ValueList arguments = ValueList.planExpressions(inputs, planning);
+        ProgramEffects functions = planning.getProgramUses().collectEffects(planning.getCatalog());
+        FunctionAccess access = functions.writesData() || functions.hasLockingRead()
+                ? FunctionAccess.LOCK
+                : functions.usesTables() ? FunctionAccess.READ : FunctionAccess.NONE;
+        planning.recordProgramUse(procedure);
+        return new CallCommand(Kind.WRITE, procedure, arguments, access, outputs);
     }
 
     public static CallCommand planCompound(ProgramBody body, PlanningSettings settings, PlanningContext planning) {
@@ -80,6 +98,7 @@ public record CallCommand(
                 Kind.LOCAL,
                 CompiledProgram.ofAnonymous(body, origin),
                 ValueList.planExpressions(List.of(), planning),
+                FunctionAccess.NONE,
                 List.of());
     }
 
@@ -111,6 +130,7 @@ public record CallCommand(
                         kind,
                         program,
                         arguments,
+                        functionAccess,
                         outputs.stream()
                                 .map(output -> output.argument() instanceof ExpressionNode.Parameter parameter
                                         ? new Output(

@@ -17,6 +17,7 @@ import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.session.command.CallCommand;
 import io.blipdb.sql.session.lock.TableUse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,22 @@ public record Plan(
 
     public boolean isCall() {
         return syntax instanceof Statement.Call || syntax instanceof Statement.ResumeCall;
+    }
+
+    /** Returns whether the statement is a CALL whose arguments may use a table, in a subquery or in a stored function. */
+    public boolean readsDataInArguments() {
+        return isCall() && (!tableUses.isEmpty() || getArgumentFunctionAccess() != CallCommand.FunctionAccess.NONE);
+    }
+
+    /** Returns whether the statement is a CALL whose arguments may write or lock rows. */
+    public boolean locksRowsInArguments() {
+        return isCall() && (hasExclusiveUse() || getArgumentFunctionAccess() == CallCommand.FunctionAccess.LOCK);
+    }
+
+    private CallCommand.FunctionAccess getArgumentFunctionAccess() {
+        return executable instanceof ProgramUsingStatement wrapper && wrapper.statement() instanceof CallCommand call
+                ? call.functionAccess()
+                : CallCommand.FunctionAccess.NONE;
     }
 
     /** Returns whether a stored program of the statement queries a table that the statement or its programs write. */

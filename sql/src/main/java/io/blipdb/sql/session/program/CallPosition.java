@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Where a CALL continues. Nothing changes {@code stack}, so the statement that starts there can be executed repeatedly.
  *
  * @param standaloneKeys the plan keys of the statements that have turned out to need a statement of their own
- * @param isStepwise whether every statement that uses data is one such, so that its lock errors reach its handlers
+ * @param isStepwise whether every statement that uses data is one such, so that each error reaches the handlers of its statement
  * @param pendingResult the result of the standalone statement that the top frame waits for
  */
 public record CallPosition(

@@ -20,7 +20,7 @@ public record CallResult(
     public enum Continuation {
         /** As a statement of its own. */
         STANDALONE,
-        /** With those that follow it, on a new snapshot. */
+        /** With those that follow it, on a new snapshot, or without one if the position is stepwise. */
         SEGMENT,
         /** The same, and in a transaction that commits with them although {@code autocommit} is off. */
         AUTOCOMMIT_SEGMENT,
@@ -40,6 +40,7 @@ public record CallResult(
             digest.addError(error);
         }
         if (suspension != null) {
+            digest.addRow(new @Nullable Object[] {suspension.position().rowCount()}, 1);
             suspension.position().stack().describeState(value -> digest.addRow(new @Nullable Object[] {value}, 1));
         }
     }

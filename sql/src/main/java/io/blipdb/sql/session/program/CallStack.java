@@ -53,6 +53,11 @@ public final class CallStack {
         return false;
     }
 
+    public boolean hasHandlerFor(Condition condition) {
+        return frames.stream()
+                .anyMatch(frame -> frame.getProgram().getBody().program().hasHandlerFor(condition));
+    }
+
     public long getSizeBytes() {
         return frames.stream().mapToLong(Frame::getSizeBytes).sum();
     }
@@ -88,7 +93,11 @@ public final class CallStack {
     /** Passes on every value that the rest of the call depends on. */
     public void describeState(Consumer<@Nullable Object> consumer) {
         for (Frame frame : frames) {
-            consumer.accept(frame.getProgram().getName().toString());
+            consumer.accept(frame.getProgram().getFingerprint());
+            consumer.accept(frame.getScope().settings().sqlMode().toString());
+            for (CallCommand.Output output : frame.getOutputs()) {
+                consumer.accept(output.argument().toString());
+            }
             Arrays.stream(frame.getVariables()).forEach(consumer);
             frame.getInterpreter()
                     .describeState(value -> consumer.accept(value instanceof TypedValue typed ? typed.value() : value));

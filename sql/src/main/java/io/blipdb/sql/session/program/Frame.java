@@ -3,6 +3,7 @@ package io.blipdb.sql.session.program;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.program.Interpreter;
+import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AssignmentTarget;
@@ -133,7 +134,14 @@ public final class Frame {
         }
         if (!(variables[slot] instanceof Long && previous instanceof Long)
                 && program.getBody().variables().get(slot).type() != null) {
-            resize(Values.estimateSizeBytes(variables[slot]) - Values.estimateSizeBytes(previous), memory);
+            long valueBytes = Values.estimateSizeBytes(variables[slot]);
+            try {
+                resize(valueBytes - Values.estimateSizeBytes(previous), memory);
+            } catch (SqlException refusal) {
+                variables[slot] = null;
+                resize(Values.estimateSizeBytes(null) - valueBytes, memory);
+                throw refusal;
+            }
         }
     }
 
@@ -152,7 +160,12 @@ public final class Frame {
                 .putAll(cursorBytes)
                 .put(query.index(), rowBytes)
                 .buildKeepingLast();
-        resize(rowBytes - previousBytes, memory);
+        try {
+            resize(rowBytes - previousBytes, memory);
+        } catch (SqlException refusal) {
+            chargeCursor(query, 0, memory);
+            throw refusal;
+        }
     }
 
     private void resize(long growthBytes, MemoryAccount memory) {

@@ -13,14 +13,25 @@ import org.jspecify.annotations.Nullable;
  * What one statement of a stored program has produced.
  *
  * @param conditions its notes and warnings, and then any {@code error}
+ * @param isResumable false if no CONTINUE handler may take {@code error}
  */
 public record StatementResult(
         List<ResultColumn> columns,
         List<@Nullable Object[]> rows,
         List<Condition> conditions,
         @Nullable Condition error,
-        long rowCount) {
+        long rowCount,
+        boolean isResumable) {
     public static final StatementResult EMPTY = new StatementResult(List.of(), List.of(), List.of(), null, 0);
+
+    public StatementResult(
+            List<ResultColumn> columns,
+            List<@Nullable Object[]> rows,
+            List<Condition> conditions,
+            @Nullable Condition error,
+            long rowCount) {
+        this(columns, rows, conditions, error, rowCount, true);
+    }
 
     public static StatementResult ofError(SqlException error) {
         Condition condition = ProgramException.toCondition(error);

@@ -1,0 +1,10 @@
+# Errors of a procedure's snapshot, commit or node reached the wrong handler
+
+**Found by** an independent test, as three leads without a script.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A table or column newer than the snapshot gave handlers 1146 or 1054. | Only a client's statement was also planned on the latest catalog. | A program's statement is too, and gets 1412. A procedure's handlers find the transaction open, as in MySQL. | `tableNewerThanTheSnapshotIsError1412` |
+| A `CONTINUE` handler took 1213 from `COMMIT`, and the call reported a lost write as done. | A replay failed if a local variable differed, and no program for MySQL expects `COMMIT` to fail. | The call continues from the statement that differs, if it has sent nothing since. Otherwise the error skips `CONTINUE` handlers. | `conflictOfACommitRepeatsTheTransactionOrSkipsContinueHandlers` |
+
+The first two tests are in `CallRepetitionTest`.
