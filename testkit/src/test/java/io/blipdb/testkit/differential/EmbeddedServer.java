@@ -1,5 +1,6 @@
 package io.blipdb.testkit.differential;
 
+import java.util.function.UnaryOperator;
 import com.google.common.io.Closer;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
@@ -28,11 +29,19 @@ final class EmbeddedServer implements AutoCloseable {
 
     /** With a {@code schedule}, the statements take the fallbacks that it forces. */
     EmbeddedServer(Path spillDirectory, @Nullable FallbackSchedule schedule, boolean isRouted) throws Exception {
+        this(spillDirectory, schedule, isRouted, UnaryOperator.identity());
+    }
+
+    EmbeddedServer(Path spillDirectory, UnaryOperator<TransactionManager> managerDecorator) throws Exception {
+        this(spillDirectory, null, false, managerDecorator);
+    }
+
+    private EmbeddedServer(Path spillDirectory, @Nullable FallbackSchedule schedule, boolean isRouted, UnaryOperator<TransactionManager> managerDecorator) throws Exception {
         InterruptingLayers layers = schedule == null ? null : new InterruptingLayers(schedule);
         Store store = layers == null ? new MemoryStore() : layers.decorateStore(new MemoryStore());
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         closer.register(replica::close);
-        TransactionManager manager = replica.getTransactionManager();
+        TransactionManager manager = managerDecorator.apply(replica.getTransactionManager());
         engine = new SqlEngine(
                 layers == null ? manager : layers.decorateManager(manager),
                 new SqlEngineOptions("embedded", "", 2, Duration.ofDays(1), spillDirectory),

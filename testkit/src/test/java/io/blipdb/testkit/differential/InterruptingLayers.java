@@ -42,7 +42,7 @@ record InterruptingLayers(FallbackSchedule schedule) {
                 : result;
     }
 
-    private static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
+    static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
             throws Throwable {
         try {
             return method.invoke(target, arguments);
