@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
  * Generates a procedure {@code p(a, INOUT b)} with nested calls, handlers and transactions. Each statement that uses data is a
  * <i>site</i>, and has a row of its own in the table {@code cell}, by whose key a test can tell which one is executing.
  */
-final class CallGenerator {
-    static final String CREATE_TABLE = "CREATE TABLE cell (id VARBINARY(10) PRIMARY KEY, v INT NOT NULL)";
-    static final String CREATE_FUNCTION = """
+public final class CallGenerator {
+    public static final String CREATE_TABLE = "CREATE TABLE cell (id VARBINARY(10) PRIMARY KEY, v INT NOT NULL)";
+    public static final String CREATE_FUNCTION = """
             CREATE FUNCTION increment(cell_id VARBINARY(10)) RETURNS INT DETERMINISTIC BEGIN
               UPDATE cell SET v = v + 1 WHERE id = cell_id;
               RETURN (SELECT v FROM cell WHERE id = cell_id);
@@ -29,7 +29,7 @@ final class CallGenerator {
     private int traceCount;
 
     /** {@code siteDecorator} gets the key and the text of each site, and returns the statements that replace it. */
-    CallGenerator(long seed, BiFunction<String, String, String> siteDecorator) {
+    public CallGenerator(long seed, BiFunction<String, String, String> siteDecorator) {
         this.random = new Random(seed * 7919);
         this.siteDecorator = siteDecorator;
         definitions.add("CREATE PROCEDURE store_value(value INT, OUT target INT) SET target = value");
@@ -37,11 +37,11 @@ final class CallGenerator {
         definitions.add("CREATE PROCEDURE p(a INT, INOUT b INT) " + generateBlock(4, true));
     }
 
-    List<String> getDefinitions() {
+    public List<String> getDefinitions() {
         return definitions;
     }
 
-    List<String> listSiteKeys() {
+    public List<String> listSiteKeys() {
         return IntStream.range(0, siteCount).mapToObj(CallGenerator::formatKey).toList();
     }
 
