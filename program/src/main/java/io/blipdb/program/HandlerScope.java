@@ -15,17 +15,14 @@ record HandlerScope(
         return !isActive && handlers.contains(handler);
     }
 
-    /**
-     * Returns the most specific handler of the innermost block that has one for {@code condition}. Without {@code isResumable},
-     * CONTINUE handlers are ignored.
-     */
+    /** Returns the most specific handler of the innermost block that has one for {@code condition}. */
     @Nullable
-    Handler findHandler(Condition condition, boolean isResumable) {
+    Handler findHandler(Condition condition, Resumability resumability) {
         Handler found = null;
         int specificity = -1;
         for (Handler handler : handlers) {
             for (ConditionFilter filter : handler.filters()) {
-                if ((isResumable || handler.exitsBlock())
+                if ((handler.exitsBlock() || resumability.permitsFilter(filter))
                         && filter.getSpecificity() > specificity
                         && filter.matchesCondition(condition)) {
                     found = handler;
@@ -33,6 +30,6 @@ record HandlerScope(
                 }
             }
         }
-        return found != null || parent == null ? found : parent.findHandler(condition, isResumable);
+        return found != null || parent == null ? found : parent.findHandler(condition, resumability);
     }
 }

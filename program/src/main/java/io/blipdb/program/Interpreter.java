@@ -42,6 +42,7 @@ public final class Interpreter<S> {
     private int index;
     private boolean hasReturned;
     private @Nullable Condition error;
+    private Resumability errorResumability = Resumability.ANY_HANDLER;
 
     /** Starts {@code program} with {@code conditions} and {@code rowCount} in its diagnostics area. */
     public Interpreter(Program<S> program, List<Condition> conditions, long rowCount) {
@@ -61,6 +62,7 @@ public final class Interpreter<S> {
         copy.index = index;
         copy.hasReturned = hasReturned;
         copy.error = error;
+        copy.errorResumability = errorResumability;
         return copy;
     }
 
@@ -80,6 +82,11 @@ public final class Interpreter<S> {
     /** Returns the error that has ended the program because no handler applied. */
     public @Nullable Condition findError() {
         return error;
+    }
+
+    /** Returns which of the caller's handlers may take the result of {@link #findError}. */
+    public Resumability getErrorResumability() {
+        return errorResumability;
     }
 
     /** Passes on everything that the rest of the invocation depends on, as numbers, text and the values of cursors. */
@@ -174,7 +181,7 @@ public final class Interpreter<S> {
             raiseFailure(
                     outcome.conditions(),
                     outcome.error(),
-                    outcome.isResumable(),
+                    outcome.resumability(),
                     switch (instruction) {
                         case Instruction.Branch<S> branch -> branch.end().getIndex();
                         case Instruction.EvaluateOperand<S> operand ->
@@ -341,16 +348,17 @@ public final class Interpreter<S> {
     private void raiseConditions(List<Condition> raised, @Nullable Condition raisedError, int nextIndex) {
         conditions = raised;
         if (raisedError != null) {
-            raiseFailure(raised, raisedError, true, nextIndex);
+            raiseFailure(raised, raisedError, Resumability.ANY_HANDLER, nextIndex);
         } else if (hasReturned || !activateWarningHandler(raised, nextIndex)) {
             index = nextIndex;
         }
     }
 
-    private void raiseFailure(List<Condition> raised, Condition raisedError, boolean isResumable, int nextIndex) {
+    private void raiseFailure(List<Condition> raised, Condition raisedError, Resumability resumability, int nextIndex) {
         conditions = raised;
-        if (!activateHandler(raisedError, raised, isResumable, nextIndex)) {
+        if (!activateHandler(raisedError, raised, resumability, nextIndex)) {
             error = raisedError;
+            errorResumability = resumability;
             index = program.getLength();
         }
     }
@@ -360,15 +368,16 @@ public final class Interpreter<S> {
         for (int position = raised.size() - 1; position >= 0; position--) {
             Condition condition = raised.get(position);
             if (condition.level() != Condition.Level.ERROR
-                    && program.getHandlerScope(index).findHandler(condition, true) != null) {
-                return activateHandler(condition, raised, true, resumeIndex);
+                    && program.getHandlerScope(index).findHandler(condition, Resumability.ANY_HANDLER) != null) {
+                return activateHandler(condition, raised, Resumability.ANY_HANDLER, resumeIndex);
             }
         }
         return false;
     }
 
-    private boolean activateHandler(Condition condition, List<Condition> raised, boolean isResumable, int resumeIndex) {
-        Handler handler = program.getHandlerScope(index).findHandler(condition, isResumable);
+    private boolean activateHandler(
+            Condition condition, List<Condition> raised, Resumability resumability, int resumeIndex) {
+        Handler handler = program.getHandlerScope(index).findHandler(condition, resumability);
         if (handler == null || program.getHandlerScope(index).isPending(handler)) {
             return false;
         }

@@ -9,11 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param values what {@link SqlGrammar} specifies for the statement
  * @param conditions all that it has raised, with {@code error} as the last
  * @param rowCount the value of ROW_COUNT() afterwards
- * @param isResumable false if only an EXIT handler may take {@code error}
  */
 public record Outcome(
         List<?> values,
         List<Condition> conditions,
         @Nullable Condition error,
         long rowCount,
-        boolean isResumable) {}
+        Resumability resumability) {}

@@ -34,7 +34,9 @@ public final class Program<S> {
 
     /** Returns whether a handler would take {@code condition} from at least one statement. */
     public boolean hasHandlerFor(Condition condition) {
-        return hasHandler && handlerScopes.stream().anyMatch(scope -> scope.findHandler(condition, true) != null);
+        return hasHandler
+                && handlerScopes.stream()
+                        .anyMatch(scope -> scope.findHandler(condition, Resumability.ANY_HANDLER) != null);
     }
 
     int getLength() {

@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.program.Resumability;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
@@ -36,8 +37,8 @@ record FailureReply(
     void sendError(Throwable cause) {
         SqlException error = describeFailure(cause);
         ProcedureCall call = session.findCall();
-        if (call != null && !request.isReplay() && losesEarlierStatements(cause)) {
-            call.preventContinuation();
+        if (call != null && !request.isReplay()) {
+            call.setResumability(chooseResumability(error, cause));
         }
         undoStatement(error);
         attempt.restoreAutocommit();
@@ -51,10 +52,19 @@ record FailureReply(
                 || (commits.hasCommittedPrevious() && Failures.endsTransaction(Failures.toSqlException(cause)));
     }
 
-    /** In MySQL neither a commit nor the locks of earlier statements are lost, so no program is written to continue after that. */
-    private boolean losesEarlierStatements(Throwable cause) {
-        return (commits.isPending() && !position.ownsTransaction())
-                || Failures.hasReason(cause, TransactionException.Reason.LOCK_LOST);
+    /**
+     * In MySQL only a lock cycle rolls a transaction back, and never at its commit. A program that is not written for the other
+     * cases would go on without its earlier writes, and report them as done.
+     */
+    private Resumability chooseResumability(SqlException error, Throwable cause) {
+        if (commits.isPending() && !position.ownsTransaction()) {
+            return Resumability.NO_HANDLER;
+        }
+        return error.getCode() == ErrorCode.LOCK_DEADLOCK
+                        && !position.ownsTransaction()
+                        && !Failures.hasReason(cause, TransactionException.Reason.DEADLOCK)
+                ? Resumability.SPECIFIC_HANDLER
+                : Resumability.ANY_HANDLER;
     }
 
     /** As in MySQL, the handlers of a procedure find its transaction open after error 1412. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
+import io.blipdb.program.Resumability;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.ProgramException;
@@ -58,7 +59,7 @@ final class ProcedureCall extends ForwardingClient {
 
     private EmbeddedStatement.Usage usage = EmbeddedStatement.Usage.STATEMENT;
     private List<ResultColumn> columns = List.of();
-    private boolean isResumable = true;
+    private Resumability resumability = Resumability.ANY_HANDLER;
     private boolean hasSentRows;
 
     /** The number of the latest statements of which the client has received nothing. */
@@ -172,9 +173,9 @@ final class ProcedureCall extends ForwardingClient {
         });
     }
 
-    /** Keeps the error of the current statement from CONTINUE handlers. */
-    void preventContinuation() {
-        isResumable = false;
+    /** Precedes the error of the current statement. */
+    void setResumability(Resumability newResumability) {
+        resumability = newResumability;
     }
 
     @Override
@@ -275,7 +276,7 @@ final class ProcedureCall extends ForwardingClient {
                 conditions,
                 failure,
                 state.getRowCount(),
-                isResumable);
+                resumability);
         countStep(!hasSentRows);
         scheduleStep(() -> startSegment(getPosition().withResult(result), false, false));
     }
@@ -340,7 +341,7 @@ final class ProcedureCall extends ForwardingClient {
                 : getNextStatement(getPosition()).usage();
         collector = null;
         columns = List.of();
-        isResumable = true;
+        resumability = Resumability.ANY_HANDLER;
         hasSentRows = false;
     }
 

@@ -78,21 +78,26 @@ class CallRepetitionTest {
         assertThat(caller.query("TABLE ticket")).isEmpty();
     }
 
-    @Test
-    void repetitionKeepsTheCharacteristicsOfTheTransaction() {
+    @ParameterizedTest
+    @CsvSource({
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, DO 0",
+        "DO 0, SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
+    })
+    void repetitionKeepsTheCharacteristicsOfTheTransaction(String clientStatement, String firstStatement) {
         caller.execute("""
                 CREATE PROCEDURE p() BEGIN
                   DECLARE CONTINUE HANDLER FOR 3572 BEGIN END;
-                  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+                  %s;
                   START TRANSACTION;
                   SELECT id INTO @id FROM seat WHERE id = 1 FOR UPDATE NOWAIT;
                   UPDATE wallet SET balance = 0;
                   SELECT trx_isolation_level INTO @level FROM information_schema.innodb_trx WHERE trx_mysql_thread_id = CONNECTION_ID();
                   COMMIT;
-                END""");
+                END""".formatted(firstStatement));
         other.execute(LOCK_SEAT);
 
-        assertThat(caller.queryRow("CALL p(); SELECT @level")).isEqualTo("READ COMMITTED");
+        assertThat(caller.queryRow(clientStatement + "; CALL p(); SELECT @level"))
+                .isEqualTo("READ COMMITTED");
     }
 
     @Test
@@ -120,6 +125,20 @@ class CallRepetitionTest {
 
         assertThat(caller.queryRow("COMMIT; SELECT @step, buyer, balance FROM seat, wallet WHERE seat.id = 1"))
                 .isEqualTo("seat|2|100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SQLEXCEPTION, 1213, NULL", "1213, 0, yes"})
+    void conflictSkipsAContinueHandlerThatDoesNotNameIt(String filter, int errorNumber, String isHandled) {
+        caller.execute("""
+                CREATE PROCEDURE take_seat() UPDATE seat SET buyer = 1 WHERE id = 1;
+                CREATE PROCEDURE p() BEGIN DECLARE CONTINUE HANDLER FOR %s SET @handled = 'yes'; CALL take_seat(); END;
+                BEGIN; SELECT buyer FROM seat WHERE id = 1; UPDATE wallet SET balance = 90""".formatted(filter));
+        other.execute("UPDATE seat SET buyer = 2 WHERE id = 1");
+
+        assertThat(caller.getErrorNumber("CALL p()")).isEqualTo(errorNumber);
+        assertThat(caller.queryRow("COMMIT; SELECT @handled, balance FROM wallet"))
+                .isEqualTo(isHandled + "|100");
     }
 
     @Test

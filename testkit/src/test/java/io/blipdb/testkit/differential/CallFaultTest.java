@@ -106,10 +106,13 @@ class CallFaultTest {
         private final String call;
         private final boolean isReference;
 
-        Variant(int port, String name, long seed, BiFunction<String, String, String> siteDecorator) throws SQLException {
+        Variant(int port, String name, long seed, BiFunction<String, String, String> siteDecorator)
+                throws SQLException {
             generator = new CallGenerator(seed, siteDecorator);
             session = new ClientSession(DriverManager.getConnection(
-                    "jdbc:mysql://127.0.0.1:%d/%s%d?createDatabaseIfNotExist=true".formatted(port, name, seed), "root", ""));
+                    "jdbc:mysql://127.0.0.1:%d/%s%d?createDatabaseIfNotExist=true".formatted(port, name, seed),
+                    "root",
+                    ""));
             start = STARTS.get(Math.floorMod(seed, STARTS.size()));
             level = LEVELS.get(Math.floorMod(seed, LEVELS.size()));
             call = seed % 5 < 2 ? "CALL p(increment('" + ARGUMENT_KEY + "'), @b)" : "CALL p(1, @b)";
@@ -129,7 +132,8 @@ class CallFaultTest {
                     .formatted(fault.errorNumber, fault.errorNumber == 0 ? "" : key));
             session.executeStatement(generator.listSiteKeys().stream()
                     .map("('%s', 5)"::formatted)
-                    .collect(joining(", ", "REPLACE INTO cell VALUES ('earlier', 5), ('" + ARGUMENT_KEY + "', 5), ", "")));
+                    .collect(joining(
+                            ", ", "REPLACE INTO cell VALUES ('earlier', 5), ('" + ARGUMENT_KEY + "', 5), ", "")));
             for (String sql : start) {
                 session.executeStatement(sql);
             }

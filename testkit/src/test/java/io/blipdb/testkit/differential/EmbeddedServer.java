@@ -1,6 +1,5 @@
 package io.blipdb.testkit.differential;
 
-import java.util.function.UnaryOperator;
 import com.google.common.io.Closer;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.MySqlServerOptions;
@@ -19,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A single in-memory node in the test's process, on a free loopback port and with an empty root password. */
@@ -36,7 +36,12 @@ final class EmbeddedServer implements AutoCloseable {
         this(spillDirectory, null, false, managerDecorator);
     }
 
-    private EmbeddedServer(Path spillDirectory, @Nullable FallbackSchedule schedule, boolean isRouted, UnaryOperator<TransactionManager> managerDecorator) throws Exception {
+    private EmbeddedServer(
+            Path spillDirectory,
+            @Nullable FallbackSchedule schedule,
+            boolean isRouted,
+            UnaryOperator<TransactionManager> managerDecorator)
+            throws Exception {
         InterruptingLayers layers = schedule == null ? null : new InterruptingLayers(schedule);
         Store store = layers == null ? new MemoryStore() : layers.decorateStore(new MemoryStore());
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());

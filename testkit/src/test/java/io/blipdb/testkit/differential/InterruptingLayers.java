@@ -42,8 +42,7 @@ record InterruptingLayers(FallbackSchedule schedule) {
                 : result;
     }
 
-    static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
-            throws Throwable {
+    static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException failure) {

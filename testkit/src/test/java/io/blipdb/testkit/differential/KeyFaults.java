@@ -99,7 +99,9 @@ final class KeyFaults {
     private synchronized @Nullable RuntimeException takeFailure(Phase phase, boolean canBlock) {
         if (fault == null
                 || fault.phase != phase
-                || (fault == Fault.CACHE_MISS ? canBlock : fault.errorNumber == 0 && failureCount == MAX_CONFLICT_COUNT)) {
+                || (fault == Fault.CACHE_MISS
+                        ? canBlock
+                        : fault.errorNumber == 0 && failureCount == MAX_CONFLICT_COUNT)) {
             return null;
         }
         failureCount++;
@@ -125,9 +127,12 @@ final class KeyFaults {
                 }
                 case "setBlockingAllowed" -> canBlock = (Boolean) arguments[0];
                 case "setLockPolicy", "restartStatement" -> isStatementAffected = false;
-                case "acquireLocksAndValidate" -> failure = isStatementAffected ? takeFailure(Phase.LOCKING, canBlock) : null;
+                case "acquireLocksAndValidate" ->
+                    failure = isStatementAffected ? takeFailure(Phase.LOCKING, canBlock) : null;
                 case "commit" ->
-                    failure = isTransactionAffected && transaction.hasWrites() ? takeFailure(Phase.COMMIT, canBlock) : null;
+                    failure = isTransactionAffected && transaction.hasWrites()
+                            ? takeFailure(Phase.COMMIT, canBlock)
+                            : null;
                 default -> recordAccess(arguments);
             }
             Object target = proxy instanceof StatementControl ? transaction.getStatementControl() : transaction;

@@ -13,7 +13,9 @@ import io.blipdb.testkit.simulation.environment.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,8 @@ class CallMoveTest {
     private static final List<String> STARTS =
             List.of("DO 0", "BEGIN; UPDATE cell SET v = 50 WHERE id = 'earlier'", "SET autocommit = 0");
 
+    private static final LongAdder MOVE_COUNT = new LongAdder();
+
     private final Scheduler scheduler = new Scheduler(1);
 
     @AutoClose
@@ -34,6 +38,11 @@ class CallMoveTest {
     private final ScriptedRouter router = new ScriptedRouter("router", cluster);
     private final SimulatedClient caller = router.openClient();
     private final SimulatedClient holder = router.openClient();
+
+    @AfterAll
+    static void assertSessionsHaveMoved() {
+        assertThat(MOVE_COUNT.sum()).isPositive();
+    }
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("blipdb.firstProgramSeed", 1);
@@ -57,12 +66,15 @@ class CallMoveTest {
                 + STARTS.get(Math.floorMod(seed, STARTS.size()));
 
         List<Object> expected = runCall(setup, "", Duration.ZERO);
-        assertThat(runCall(setup, "", BLIP_DURATION)).as("a blip after the call").isEqualTo(expected);
+        assertThat(runCall(setup, "", BLIP_DURATION))
+                .as("a blip after the call")
+                .isEqualTo(expected);
         for (String key : generator.listSiteKeys()) {
             assertThat(runCall(setup, key, BLIP_DURATION))
                     .as("a blip at %s of %s", key, generator.getDefinitions())
                     .isEqualTo(expected);
         }
+        MOVE_COUNT.add(router.getFailoverMoveCount());
     }
 
     /** The call waits before the site {@code key} while its node is paused. Returns all that its client observes. */
@@ -85,10 +97,17 @@ class CallMoveTest {
         return List.of(
                 router.awaitResponse(call),
                 router.tryRequest(caller, "SELECT CONCAT_WS(' ', @trace, @b)"),
-                router.tryRequest(caller, "COMMIT; SET autocommit = 1; SELECT CONCAT(id, '=', v) FROM cell ORDER BY id"));
+                router.tryRequest(
+                        caller, "COMMIT; SET autocommit = 1; SELECT CONCAT(id, '=', v) FROM cell ORDER BY id"));
     }
 
     private long countLockWaits(int nodeId) {
-        return cluster.getNodes().getNode(nodeId).getProcess().getTransactionManager().getStatus().counters().get("row_lock_waits");
+        return cluster.getNodes()
+                .getNode(nodeId)
+                .getProcess()
+                .getTransactionManager()
+                .getStatus()
+                .counters()
+                .get("row_lock_waits");
     }
 }

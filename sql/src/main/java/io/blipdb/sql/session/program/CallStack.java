@@ -87,7 +87,8 @@ public final class CallStack {
                 List.of(),
                 ended.getConditions(),
                 ended.findError(),
-                Math.max(0, context.getState().getRowCount()));
+                Math.max(0, context.getState().getRowCount()),
+                ended.getErrorResumability());
     }
 
     /** Passes on every value that the rest of the call depends on. */

@@ -58,7 +58,7 @@ public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount 
                     default -> context.getState().getRowCount();
                 };
         context.getState().setRowCount(rowCount);
-        frame.getInterpreter().completeRequest(new Outcome(values, conditions, error, rowCount, result.isResumable()));
+        frame.getInterpreter().completeRequest(new Outcome(values, conditions, error, rowCount, result.resumability()));
         return error == null;
     }
 
