@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public record CheckConstraint(
 
     /** Returns the name of the column if the condition is {@code json_valid(column)}, or else null. */
     public @Nullable String findJsonColumnName() {
+        StepCounter.countStep();
         Matcher matcher = JSON_CONDITION.matcher(expression);
         if (!matcher.matches()) {
             return null;

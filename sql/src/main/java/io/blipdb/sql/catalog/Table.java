@@ -1,6 +1,7 @@
 package io.blipdb.sql.catalog;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.error.StepCounter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Table {
 
     /** Returns the position of the column with the case-insensitive {@code name}, or -1. */
     public int findColumnPosition(String name) {
+        StepCounter.countSearch(getColumns().size());
         return Iterables.indexOf(getDeclaredColumns(), column -> column.name().equalsIgnoreCase(name));
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.type.ConversionContext;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,6 @@ public final class MemoryAccount {
 
     private static final long MIN_CHARGED_ROW_BYTES = 2048;
     private static final long MIN_SPILLED_BYTES = 2 << 20;
-    /** A row is held as stored, as decoded, and in an output buffer that grows by doubling. */
-    private static final int ROW_COPY_COUNT = 4;
 
     /** Smaller values are of the order of the plan nodes that compute them, which are charged by their tokens. */
     private static final long MIN_CHARGED_VALUE_BYTES = 1024;
@@ -70,7 +69,7 @@ public final class MemoryAccount {
     /** Reserves for the largest row read so far, which a client that stops reading keeps in the heap. */
     public void reserveForStoredRow(int sizeBytes) {
         if (sizeBytes > largestRowBytes) {
-            reserve(ROW_COPY_COUNT * (sizeBytes - largestRowBytes));
+            reserve(ConversionContext.VALUE_COPY_COUNT * (sizeBytes - largestRowBytes));
             largestRowBytes = sizeBytes;
         }
     }
@@ -86,7 +85,7 @@ public final class MemoryAccount {
         long growthBytes = sizeBytes - largestValueBytes.getOrDefault(producer, 0L);
         if (growthBytes > 0) {
             largestValueBytes.put(producer, sizeBytes);
-            reserve(ROW_COPY_COUNT * growthBytes);
+            reserve(ConversionContext.VALUE_COPY_COUNT * growthBytes);
         }
     }
 

@@ -5,6 +5,7 @@ import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.executor.spill.SpillFile;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
@@ -44,6 +45,11 @@ public interface StatementContext extends EvaluationContext {
 
     default void countKeyedRow() {
         countWork(RowWork.KEYED);
+    }
+
+    /** Calls {@code binding}, which parses, binds or plans during the execution, such that KILL and timeouts interrupt it. */
+    default <T> T callInterruptibly(Supplier<T> binding) {
+        return StepCounter.callWithChecks(() -> countComparisons(StepCounter.STEPS_PER_CHECK), binding);
     }
 
     /** Throws {@link WouldBlockException} unless the current thread may block. */

@@ -55,6 +55,7 @@ public final class CachedValue implements Evaluator {
             value = Objects.requireNonNullElse(source.evaluate(row, context), NULL_VALUE);
             context.getExecutionCache().put(this, value);
         }
+        context.countRead(value);
         return NULL_VALUE.equals(value) ? null : value;
     }
 

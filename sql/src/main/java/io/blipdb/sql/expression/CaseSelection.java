@@ -65,6 +65,7 @@ public final class CaseSelection implements Expression {
 
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        context.countComparisons(1);
         Collations.evaluateChecks(checkedLiterals, row, context);
         int index = 0;
         while (index < conditions.size() && !conditions.get(index).isTrue(row, context)) {

@@ -10,6 +10,7 @@ public record Constant(@Nullable Object value, SqlType type) implements Expressi
 
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+        context.countRead(value);
         return value;
     }
 

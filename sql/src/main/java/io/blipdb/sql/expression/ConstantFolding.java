@@ -2,6 +2,7 @@ package io.blipdb.sql.expression;
 
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import java.time.Instant;
 import java.time.ZoneOffset;
 
@@ -12,6 +13,11 @@ public final class ConstantFolding {
     /** No statement is charged for these values, so they must stay small. */
     private static final EvaluationContext CONTEXT =
             new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false) {
+                @Override
+                public void countComparisons(long comparisonCount) {
+                    StepCounter.countSteps(comparisonCount);
+                }
+
                 @Override
                 public void reserveValueMemory(Object producer, long sizeBytes) {
                     if (sizeBytes > MAX_VALUE_BYTES) {

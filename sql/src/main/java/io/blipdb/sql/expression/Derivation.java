@@ -46,6 +46,8 @@ public final class Derivation {
 
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+            // An operand can be shared, so the count of evaluations may be exponential in the size of the plan.
+            context.countComparisons(1);
             return evaluator.evaluate(row, context);
         }
     }

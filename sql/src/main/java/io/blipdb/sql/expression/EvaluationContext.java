@@ -15,9 +15,6 @@ public interface EvaluationContext extends ConversionContext {
 
     SessionAccess getSession();
 
-    /** Counts character comparisons of a search, which may move the statement to a worker thread or interrupt it. */
-    default void countComparisons(long comparisonCount) {}
-
     /** Returns the source of clock readings, random values and generated ids, which a replay has to repeat. */
     default StatementInputs getInputs() {
         return StatementInputs.UNRECORDED;

@@ -25,6 +25,11 @@ public final class Operand<T> {
         T convert(S value, EvaluationContext context);
     }
 
+    /** Combines two values that are not NULL. */
+    public interface Combiner<A, B, R> {
+        R combine(A first, B second, EvaluationContext context);
+    }
+
     private final Expression expression;
 
     private Operand(Expression expression) {
@@ -133,6 +138,11 @@ public final class Operand<T> {
     public <U, R> Operand<R> combineWith(Operand<U> other, BiFunction<T, U, R> combiner) {
         return new Operand<>(Derivation.of(SqlType.LONGTEXT)
                 .apply(this, other, (first, second, _) -> combiner.apply(first, second)));
+    }
+
+    /** Like the other {@code combineWith}, for a {@code combiner} that reports its work or memory. */
+    public <U, R> Operand<R> combineWith(Operand<U> other, Combiner<T, U, R> combiner) {
+        return new Operand<>(Derivation.of(SqlType.LONGTEXT).apply(this, other, combiner::combine));
     }
 
     /** Replaces NULL with {@code fallback}. */

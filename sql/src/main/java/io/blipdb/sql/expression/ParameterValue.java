@@ -16,6 +16,7 @@ public record ParameterValue(int index, SqlType type, boolean isPlaceholder) imp
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
         Object value = context.getParameter(index);
+        context.countRead(value);
         return value instanceof DeferredValue deferred ? deferred.conversion().apply(context) : value;
     }
 

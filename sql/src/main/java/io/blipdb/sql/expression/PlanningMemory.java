@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 
@@ -38,8 +39,9 @@ public final class PlanningMemory {
         this.tokenCount = tokenCount;
     }
 
-    /** Reports that a part of a plan was built. Outside {@link #executePlanning} it does nothing. */
+    /** Reports that a part of a plan was built, also to the {@link StepCounter}. Outside {@link #executePlanning} it does nothing. */
     public static void countStep() {
+        StepCounter.countStep();
         if (CURRENT.isBound()) {
             PlanningMemory memory = CURRENT.get();
             if (++memory.stepCount % STEPS_PER_CHECK == 0) {

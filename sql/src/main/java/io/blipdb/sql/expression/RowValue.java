@@ -35,6 +35,8 @@ public record RowValue(
         if (lazyValue != null) {
             lazyValue.computeIfPending(index, row, context);
         }
-        return row[index];
+        Object value = row[index];
+        context.countRead(value);
+        return value;
     }
 }

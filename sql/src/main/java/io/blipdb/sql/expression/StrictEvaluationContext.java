@@ -16,15 +16,41 @@ public class StrictEvaluationContext implements EvaluationContext {
     private final Instant statementTime;
     private final Predicate<String> sqlMode;
 
+    private final @Nullable ConversionContext chargedStatement;
+
+    /** Creates a context without limits on memory and work. */
     public StrictEvaluationContext(ZoneId timeZone, Instant statementTime, Predicate<String> sqlMode) {
+        this(timeZone, statementTime, sqlMode, null);
+    }
+
+    /** Takes the time zone, time and SQL mode of {@code session}, and charges it for memory and work. */
+    public StrictEvaluationContext(ConversionContext session) {
+        this(session.getTimeZone(), session.getStatementTime(), session::hasSqlMode, session);
+    }
+
+    private StrictEvaluationContext(
+            ZoneId timeZone,
+            Instant statementTime,
+            Predicate<String> sqlMode,
+            @Nullable ConversionContext chargedStatement) {
         this.timeZone = timeZone;
         this.statementTime = statementTime;
         this.sqlMode = sqlMode;
+        this.chargedStatement = chargedStatement;
     }
 
-    /** Takes the time zone, time and SQL mode of {@code session}. */
-    public StrictEvaluationContext(ConversionContext session) {
-        this(session.getTimeZone(), session.getStatementTime(), session::hasSqlMode);
+    @Override
+    public void reserveValueMemory(Object producer, long sizeBytes) {
+        if (chargedStatement != null) {
+            chargedStatement.reserveValueMemory(producer, sizeBytes);
+        }
+    }
+
+    @Override
+    public void countComparisons(long comparisonCount) {
+        if (chargedStatement != null) {
+            chargedStatement.countComparisons(comparisonCount);
+        }
     }
 
     @Override

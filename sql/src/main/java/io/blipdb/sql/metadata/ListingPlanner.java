@@ -93,13 +93,14 @@ final class ListingPlanner {
             }
             if (view != null && manager != null) {
                 context.requireWorkerThread();
-                ViewDescriber.describeValidView(view, catalog, manager);
+                var _ = context.callInterruptibly(() -> ViewDescriber.describeValidView(view, catalog, manager));
             }
             for (@Nullable Object[] tableRow : table.getRows(context)) {
                 @Nullable Object[] row = new Object[positions.size()];
                 for (int i = 0; i < row.length; i++) {
                     row[i] = tableRow[positions.get(i)];
                 }
+                context.countRead(listing.likePattern());
                 if (matchesPattern(
                                 listing.likePattern(),
                                 String.valueOf(row[patternIndex]),

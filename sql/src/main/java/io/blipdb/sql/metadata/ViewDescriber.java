@@ -56,8 +56,12 @@ public class ViewDescriber extends SessionlessBindingContext implements Planning
     /** Returns no columns, and adds a warning, if the view's query is no longer valid. */
     static List<ResultColumn> describeView(View view, MetadataSource source) {
         try {
-            return describeValidView(view, source.catalog(), source.manager());
-        } catch (SqlException _) {
+            return source.context()
+                    .callInterruptibly(() -> describeValidView(view, source.catalog(), source.manager()));
+        } catch (SqlException error) {
+            if (error.isTransient()) {
+                throw error;
+            }
             source.context()
                     .addWarning(
                             ErrorCode.VIEW_INVALID,

@@ -1,13 +1,15 @@
 package io.blipdb.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.AggregateCall;
 import io.blipdb.sql.parser.tree.OrderItem;
 import java.util.List;
+import java.util.Set;
 
 /** Parses calls of aggregate functions. */
-final class AggregateParser {
+public final class AggregateParser {
     private static final ImmutableSet<String> DISTINCT_ALLOWED =
             Keywords.splitWords("AVG COUNT GROUP_CONCAT MAX MIN SUM");
     private static final ImmutableSet<String> OTHER_AGGREGATES = Keywords.splitWords(
@@ -15,8 +17,12 @@ final class AggregateParser {
 
     private AggregateParser() {}
 
+    public static Set<String> getNames() {
+        return Sets.union(DISTINCT_ALLOWED, OTHER_AGGREGATES);
+    }
+
     static boolean isAggregate(String name) {
-        return DISTINCT_ALLOWED.contains(name) || OTHER_AGGREGATES.contains(name);
+        return getNames().contains(name);
     }
 
     /** Parses what follows the function's {@code name}. */

@@ -3,6 +3,7 @@ package io.blipdb.sql.parser;
 import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.tree.AssignmentTarget;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
 import io.blipdb.sql.parser.tree.ObjectReferences;
@@ -62,6 +63,7 @@ final class TokenCursor {
 
     /** Consumes and returns the current token. */
     Token advance() {
+        StepCounter.countStep();
         Token token = peek();
         consumedCount++;
         previousEnd = token.end();

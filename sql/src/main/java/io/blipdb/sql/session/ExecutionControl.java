@@ -9,6 +9,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.RowWork;
+import io.blipdb.sql.session.plan.PlanningControl;
 import io.blipdb.sql.session.plan.WorkHistory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits the work of a statement, and tells it whether it may block, and whether it was interrupted by KILL or a timeout.
  */
-final class ExecutionControl {
+final class ExecutionControl implements PlanningControl {
     /** About a millisecond of work, which bounds the delay for the other connections of an event loop. */
     private static final int EVENT_LOOP_ROW_BUDGET = 1000;
 
@@ -30,7 +31,7 @@ final class ExecutionControl {
 
     private static final int MIN_COUNTED_VALUE_BYTES = 2048;
     private static final int VALUE_BYTES_PER_WEIGHT = 128;
-    private static final int COMPARISONS_PER_ROW = 256;
+    private static final int COMPARISONS_PER_WEIGHT = 16;
 
     private final WorkerPool workers;
     private volatile @Nullable ErrorCode interruptionReason;
@@ -42,6 +43,7 @@ final class ExecutionControl {
     private long examinedRowCount;
     private long grantedWeight;
     private long remainingWeight;
+    private long pendingComparisonCount;
 
     /** {@link #reviewBudget} is due once {@code remainingWeight} is below this, which is not negative. */
     private long reviewWeight;
@@ -202,7 +204,12 @@ final class ExecutionControl {
     }
 
     void countComparisons(long comparisonCount) {
-        countWeight(comparisonCount * RowWork.KEYED.getWeight() / COMPARISONS_PER_ROW);
+        pendingComparisonCount += comparisonCount;
+        if (pendingComparisonCount >= COMPARISONS_PER_WEIGHT) {
+            long weight = pendingComparisonCount / COMPARISONS_PER_WEIGHT;
+            pendingComparisonCount = 0;
+            countWeight(weight);
+        }
     }
 
     private void countWeight(long weight) {
@@ -252,7 +259,8 @@ final class ExecutionControl {
     }
 
     /** An interruption ends the wait, and is left to the caller. */
-    void takeSlot() {
+    @Override
+    public void takeSlot() {
         awaitGrant(getLongTask());
         workers.yieldCoreIfDue();
     }
@@ -289,7 +297,8 @@ final class ExecutionControl {
         return interruptionReason != null;
     }
 
-    void checkInterruption() {
+    @Override
+    public void checkInterruption() {
         if (isInterrupted()) {
             throw createInterruptionError();
         }
@@ -307,6 +316,15 @@ final class ExecutionControl {
         if (longTask != null) {
             takeSlot();
         }
+        checkInterruption();
+    }
+
+    @Override
+    public void awaitOtherPlanning(CompletableFuture<?> planning) {
+        if (longTask != null) {
+            longTask.releaseSlot();
+        }
+        awaitUntilInterrupted(planning);
         checkInterruption();
     }
 

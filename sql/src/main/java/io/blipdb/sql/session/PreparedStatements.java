@@ -7,6 +7,7 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.plan.PlanRequest;
+import io.blipdb.sql.session.plan.PlanningControl;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.SessionMemory;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Prepares the statements of one session, and keeps those that SQL's PREPARE names. */
 final class PreparedStatements {
@@ -41,6 +44,7 @@ final class PreparedStatements {
     private final SessionMemory memory = new SessionMemory();
     private final SessionMemory overflowMemory = SessionMemory.createOverflow();
     private final Runnable changeListener;
+    private volatile @Nullable ExecutionControl latestControl;
 
     /** {@code changeListener} runs whenever the named statements change. */
     PreparedStatements(
@@ -60,18 +64,39 @@ final class PreparedStatements {
             return CompletableFuture.failedFuture(
                     new SqlException(ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED, maxCount));
         }
+        var control = new ExecutionControl(engine.getWorkers());
+        latestControl = control;
         return new CatalogTask<>(engine, eventLoop, (catalog, canBlock) -> {
                     if (!canBlock && sql.length() > StatementRequest.MAX_EVENT_LOOP_TEXT_LENGTH) {
                         throw new WouldBlockException();
                     }
                     PlanRequest request =
                             new PlanRequest(catalog, state, accountLookup.apply(catalog), canBlock, System.nanoTime());
-                    PreparedStatement statement = new PreparedStatement(
+                    Supplier<PreparedStatement> preparation = () -> new PreparedStatement(
                             sql, engine.getPlanCache(), request, () -> addOpenStatements(-1, sql, memory));
+                    PreparedStatement statement = canBlock ? prepareOnWorker(preparation, control) : preparation.get();
                     addOpenStatements(1, sql, memory);
                     return statement;
                 })
                 .start();
+    }
+
+    private static PreparedStatement prepareOnWorker(
+            Supplier<PreparedStatement> preparation, ExecutionControl control) {
+        control.startPhase(true);
+        try {
+            return ScopedValue.where(PlanningControl.CURRENT, control).call(preparation::get);
+        } finally {
+            control.endPhase();
+        }
+    }
+
+    /** Ends the planning of {@link #prepareStatement}, if that is running. Any thread may call it. */
+    void interruptPreparation() {
+        ExecutionControl control = latestControl;
+        if (control != null) {
+            control.interrupt(ErrorCode.QUERY_INTERRUPTED);
+        }
     }
 
     /** The client holds the statement already, so the node's {@code max_prepared_stmt_count} does not apply. */

@@ -225,6 +225,7 @@ public final class Session implements SessionSummary, AutoCloseable {
     public void close() {
         isClosed = true;
         logins.close();
+        preparedStatements.interruptPreparation();
         if (isExecuting()) {
             interruptExecution(execution);
         } else {
@@ -601,6 +602,7 @@ public final class Session implements SessionSummary, AutoCloseable {
 
     /** Executes KILL QUERY. Any thread may call it. */
     void interruptStatement() {
+        preparedStatements.interruptPreparation();
         StatementExecution suspended = suspendedExecution;
         StatementExecution target = suspended == null ? execution : suspended;
         ProcedureCall targetCall = call;

@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import io.blipdb.replication.Prefetcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.session.plan.PlanningControl;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,9 @@ final class StatementExecution {
 
     private @Nullable CompletableFuture<?> awaitedFuture;
     private @Nullable Future<?> timeout;
+    /** The account's timeout of a statement that is planned on a worker, which runs from the start of that. */
+    private @Nullable Future<?> planningTimeout;
+
     private @Nullable ConflictReplay replay;
     private boolean isOnWorker;
 
@@ -107,6 +111,11 @@ final class StatementExecution {
     private @Nullable Throwable runStep() {
         control.startPhase(isOnWorker);
         try {
+            if (isOnWorker && step == StatementStep.PLAN && planningTimeout == null) {
+                StatementLimiter planningLimiter = StatementLimiter.create(session, request, true);
+                planningTimeout =
+                        planningLimiter == null ? null : scheduleInterruption(planningLimiter.limitTimeoutMillis(0));
+            }
             awaitedFuture = pipeline.runStep(step);
             if (step == StatementStep.PLAN) {
                 limiter = limiter == null ? StatementLimiter.create(session, request, control.canBlock()) : limiter;
@@ -156,12 +165,20 @@ final class StatementExecution {
                 .getTimeoutMillis(session.getVariables().getStatementSettings().maxExecutionMillis());
         if (limiter != null) {
             timeoutMillis = limiter.limitTimeoutMillis(timeoutMillis);
+        } else if (planningTimeout != null && !planningTimeout.cancel(false) && !planningTimeout.isCancelled()) {
+            // The plan shows that the statement is exempt from the account's limits.
+            control.clearInterruption();
         }
-        if (timeoutMillis > 0) {
-            timeout = session.getClient()
-                    .getEventLoop()
-                    .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
-        }
+        timeout = scheduleInterruption(timeoutMillis);
+    }
+
+    /** Returns null if {@code timeoutMillis} is 0. */
+    private @Nullable Future<?> scheduleInterruption(long timeoutMillis) {
+        return timeoutMillis > 0
+                ? session.getClient()
+                        .getEventLoop()
+                        .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS)
+                : null;
     }
 
     private void awaitFuture(CompletableFuture<?> future) {
@@ -197,7 +214,8 @@ final class StatementExecution {
             session.getWatchdog().start(this::abort);
         }
         session.getEngine().executeOnWorker(() -> {
-            Throwable failure = runStep();
+            Throwable failure =
+                    ScopedValue.where(PlanningControl.CURRENT, control).call(this::runStep);
             session.getClient().getEventLoop().execute(() -> endWorker(failure));
         });
     }
@@ -221,6 +239,9 @@ final class StatementExecution {
     private void reply() {
         if (timeout != null) {
             timeout.cancel(false);
+        }
+        if (planningTimeout != null) {
+            planningTimeout.cancel(false);
         }
         if (limiter != null) {
             limiter.releaseSlot();

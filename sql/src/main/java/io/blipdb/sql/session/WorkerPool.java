@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -45,7 +45,10 @@ final class WorkerPool implements AutoCloseable {
             new IdleWorkerQueue(MAX_IDLE_COUNT),
             Thread.ofVirtual().name("sql-worker-", 1).factory());
 
-    private final ThreadPoolExecutor platformExecutor;
+    /** Slots limit its tasks. With a fixed size, the tasks that wait for their next turn would keep all others from starting. */
+    private final ExecutorService platformExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("sql-worker-platform-", 1).factory());
+
     private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
 
@@ -65,21 +68,13 @@ final class WorkerPool implements AutoCloseable {
                 Ticker.systemTicker(),
                 CompletableFuture.delayedExecutor(LongTaskScheduler.LEASE_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
         raiseCarrierCount(parallelism + slotLimit.getMaxSlotCount());
-        platformExecutor = new ThreadPoolExecutor(
-                parallelism,
-                parallelism,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("sql-worker-platform-", 1).factory());
-        platformExecutor.allowCoreThreadTimeOut(true);
     }
 
     void execute(Runnable task) {
         executor.execute(trackTask(task));
     }
 
-    /** The caller keeps its slot until {@code task} ends, so that must not wait for another statement. */
+    /** The lease of the caller's slot does not expire until {@code task} ends, so that must give the slot up before it waits. */
     void executeOnPlatformThread(Runnable task) {
         Thread caller = Thread.currentThread();
         delegatingThreads.add(caller);

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The session state on which conversions between types depend. */
 public interface ConversionContext {
+    /** {@link #reserveValueMemory} allows for a value as stored, as decoded, and in an output buffer that grows by doubling. */
+    int VALUE_COPY_COUNT = 4;
+
+    /** Most operations on whole strings are vectorized. */
+    int BYTES_PER_COMPARISON = 32;
+
     ZoneId getTimeZone();
 
     /** Returns the value of NOW(), which is constant within a statement. */
@@ -31,6 +37,37 @@ public interface ConversionContext {
      * one value at a time, so only its largest counts.
      */
     default void reserveValueMemory(Object producer, long sizeBytes) {}
+
+    /**
+     * Counts comparisons of characters or elements, or other steps of that cost, which may move the statement to a worker
+     * thread or interrupt it. Each evaluation of an operator calls it, so it must be cheap.
+     */
+    default void countComparisons(long comparisonCount) {}
+
+    /** Counts the work of an operation that reads all of {@code value}, if that is a large string or document. */
+    default void countRead(@Nullable Object value) {
+        long sizeBytes = Values.estimateLargeSizeBytes(value);
+        if (sizeBytes > 0) {
+            countComparisons(sizeBytes / BYTES_PER_COMPARISON);
+        }
+    }
+
+    /** Charges for one more copy of a value, whose source is charged for the transient ones. */
+    default void reserveCopyMemory(Object producer, long sizeBytes) {
+        reserveValueMemory(producer, sizeBytes / VALUE_COPY_COUNT);
+    }
+
+    /**
+     * Accounts for the next {@code element} of a row or key, each of which can be another conversion of one large value. It charges
+     * for the earlier ones, of {@code heldBytes}, so a single large element costs nothing more. Returns the size with this one.
+     */
+    default long reserveElementMemory(Object producer, long heldBytes, @Nullable Object element) {
+        long sizeBytes = Values.estimateLargeSizeBytes(element);
+        if (sizeBytes > 0) {
+            reserveCopyMemory(producer, heldBytes);
+        }
+        return heldBytes + sizeBytes;
+    }
 
     /** Records a condition of the level Note. */
     default void addNote(ErrorCode code, String message) {

@@ -18,6 +18,9 @@ public final class IpAddresses {
     private static final Pattern PADDING_OF_DECIMAL_PART = Pattern.compile("\\b(?=\\d{2,3}(\\.|$))0{1,2}(?=\\d)");
     private static final Pattern ZERO_GROUP = Pattern.compile("(^|:)0(:|$)");
 
+    /** Exceeds the length of any address. A word boundary takes quadratic time in a run of combining marks. */
+    private static final int MAX_TEXT_LENGTH = 255;
+
     private IpAddresses() {}
 
     public static byte[] getMappedPrefix() {
@@ -26,6 +29,9 @@ public final class IpAddresses {
 
     /** Returns no bytes if {@code text} is not an address literal. */
     public static byte[] parseAddress(String paddedText) {
+        if (paddedText.length() > MAX_TEXT_LENGTH) {
+            return new byte[0];
+        }
         String text = PADDING_OF_DECIMAL_PART.matcher(paddedText).replaceAll("");
         if (text.contains("%") || !InetAddresses.isInetAddress(text)) {
             return new byte[0];

@@ -17,6 +17,9 @@ public sealed interface JsonValue {
     /** The binary JSON of the binary log has 16 bits for the length of a key. */
     int MAX_KEY_BYTES = 0xFFFF;
 
+    /** The approximate heap size of a value, without its characters and children. */
+    long NODE_BYTES = 96;
+
     /** The order in which MySQL keeps object keys: by length in bytes, then by content. */
     Comparator<String> KEY_ORDER = JsonValue::compareKeys;
 
@@ -40,11 +43,22 @@ public sealed interface JsonValue {
         }
     }
 
-    /** An array. */
-    record Array(List<JsonValue> elements) implements JsonValue {}
+    /**
+     * An array. A value can occur many times in a document, so a traversal could take far longer than its construction. Each
+     * container therefore keeps its {@link #estimateSizeBytes}.
+     */
+    record Array(List<JsonValue> elements, long sizeBytes) implements JsonValue {
+        public Array(List<JsonValue> elements) {
+            this(elements, estimateContainerBytes(List.of(), elements));
+        }
+    }
 
     /** An object, whose {@code members} are sorted by {@link #KEY_ORDER}. */
-    record Mapping(SortedMap<String, JsonValue> members) implements JsonValue {}
+    record Mapping(SortedMap<String, JsonValue> members, long sizeBytes) implements JsonValue {
+        public Mapping(SortedMap<String, JsonValue> members) {
+            this(members, estimateContainerBytes(members.keySet(), members.values()));
+        }
+    }
 
     /** Returns the elements of an array or the member values of an object. */
     default Collection<JsonValue> getChildren() {
@@ -64,12 +78,31 @@ public sealed interface JsonValue {
         return 1 + getChildren().stream().mapToInt(JsonValue::getDepth).max().orElse(0);
     }
 
+    /** Returns the approximate size in the heap, if no value were shared. It is also no less than that of the text. */
     default long estimateSizeBytes() {
-        if (this instanceof Text text) {
-            return 96L + text.value().length();
+        return switch (this) {
+            case Text text -> NODE_BYTES + estimateEscapedLength(text.value());
+            case Array array -> array.sizeBytes();
+            case Mapping object -> object.sizeBytes();
+            default -> NODE_BYTES;
+        };
+    }
+
+    /** Returns the length of {@code text} if each control character takes a Unicode escape. */
+    static long estimateEscapedLength(String text) {
+        long length = text.length();
+        for (int index = 0; index < text.length(); index++) {
+            length += text.charAt(index) < ' ' ? 5 : 0;
         }
-        long sizeBytes = 96;
-        for (JsonValue child : getChildren()) {
+        return length;
+    }
+
+    private static long estimateContainerBytes(Collection<String> keys, Collection<JsonValue> children) {
+        long sizeBytes = NODE_BYTES;
+        for (String key : keys) {
+            sizeBytes += estimateEscapedLength(key);
+        }
+        for (JsonValue child : children) {
             sizeBytes += child.estimateSizeBytes();
         }
         return sizeBytes;

@@ -21,6 +21,8 @@ public final class Values {
 
     private static final CharMatcher SPACE = CharMatcher.is(' ');
 
+    private static final int MIN_LARGE_VALUE_BYTES = 2048;
+
     private Values() {}
 
     /** Returns the ORDER BY order of {@code type}: NULL first, ENUM and SET by number, strings by collation. */
@@ -126,6 +128,20 @@ public final class Values {
             case LocalDateTime _ -> 88;
             default -> 40;
         };
+    }
+
+    /** Like {@link #estimateSizeBytes}, but takes constant time, and returns 0 for a value that is too small to account for. */
+    public static long estimateLargeSizeBytes(@Nullable Object value) {
+        long sizeBytes = value instanceof String text
+                ? text.length()
+                : value instanceof byte[] bytes
+                        ? bytes.length
+                        : value instanceof JsonValue.Text text
+                                ? text.value().length()
+                                : value instanceof JsonValue.Array array
+                                        ? array.sizeBytes()
+                                        : value instanceof JsonValue.Mapping object ? object.sizeBytes() : 0;
+        return sizeBytes < MIN_LARGE_VALUE_BYTES ? 0 : sizeBytes;
     }
 
     public static int countCharacters(String text) {

@@ -3,6 +3,9 @@ package io.blipdb.sql.type;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
+import io.blipdb.replication.MemoryPool;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -23,6 +26,14 @@ final class WeightLevel {
 
     /** Only ideographs and unassigned code points have weights from here on in the Unicode collations. */
     private static final int FIRST_WIDE_WEIGHT = 0x5800;
+
+    /** No key of an index is this long, so encoding one cannot fail. */
+    private static final int MAX_UNCHARGED_KEY_BYTES = 1 << 20;
+
+    /** The keys of the other levels, and the copies that join and pad them. */
+    private static final int KEY_COPY_COUNT = 4;
+
+    private static final MemoryPool EXPANDED_KEY_POOL = new MemoryPool(MemoryPool.TOTAL_LIMIT_BYTES / 2);
 
     private final WeightTable table;
 
@@ -94,33 +105,51 @@ final class WeightLevel {
         for (int index = 0; index < key.length; index++) {
             int code = getAsciiCode(text.charAt(index));
             if (code == 0) {
-                return appendWeights(key, index, table.scanWeights(text, index), minimumBytes);
+                return appendWeights(key, index, text, minimumBytes);
             }
             key[index] = (byte) code;
         }
         return key;
     }
 
-    private byte[] appendWeights(byte[] start, int startSize, WeightTable.Scanner weights, int minimumBytes) {
+    /** One character can have eight weights, which the charge for its string does not cover. */
+    private byte[] appendWeights(byte[] start, int startSize, String text, int minimumBytes) {
+        WeightTable.Scanner weights = table.scanWeights(text, startSize);
         byte[] key = start;
         int size = startSize;
-        for (int weight = weights.nextWeight();
-                weight != WeightTable.Scanner.END && size < minimumBytes;
-                weight = weights.nextWeight()) {
-            if (size + MAX_CODE_BYTES > key.length) {
-                key = Arrays.copyOf(key, key.length * 2 + MAX_CODE_BYTES);
+        long reservedBytes = 0;
+        try {
+            for (int weight = weights.nextWeight();
+                    weight != WeightTable.Scanner.END && size < minimumBytes;
+                    weight = weights.nextWeight()) {
+                if (size + MAX_CODE_BYTES > key.length) {
+                    long capacity = key.length * 2L + MAX_CODE_BYTES;
+                    if (size > MAX_UNCHARGED_KEY_BYTES && size > (long) MAX_CODE_BYTES * text.length()) {
+                        if (capacity > Integer.MAX_VALUE / KEY_COPY_COUNT
+                                || !EXPANDED_KEY_POOL.tryResize(reservedBytes, KEY_COPY_COUNT * capacity)) {
+                            throw SqlException.withMessage(
+                                    ErrorCode.OUT_OF_SORTMEMORY,
+                                    "Out of query memory: the collation key of a string of " + text.length()
+                                            + " characters exceeds " + size + " bytes");
+                        }
+                        reservedBytes = KEY_COPY_COUNT * capacity;
+                    }
+                    key = Arrays.copyOf(key, Math.toIntExact(capacity));
+                }
+                if (weight >= FIRST_WIDE_WEIGHT) {
+                    key[size++] = wideLeadByte;
+                    key[size++] = (byte) (FIRST_TRAIL_BYTE + (weight - FIRST_WIDE_WEIGHT) / TRAIL_BYTE_COUNT);
+                    key[size++] = (byte) (FIRST_TRAIL_BYTE + (weight - FIRST_WIDE_WEIGHT) % TRAIL_BYTE_COUNT);
+                } else {
+                    key[size++] = (byte) (narrowCodes[weight] >> Byte.SIZE);
+                    key[size] = (byte) narrowCodes[weight];
+                    size += key[size] == 0 ? 0 : 1;
+                }
             }
-            if (weight >= FIRST_WIDE_WEIGHT) {
-                key[size++] = wideLeadByte;
-                key[size++] = (byte) (FIRST_TRAIL_BYTE + (weight - FIRST_WIDE_WEIGHT) / TRAIL_BYTE_COUNT);
-                key[size++] = (byte) (FIRST_TRAIL_BYTE + (weight - FIRST_WIDE_WEIGHT) % TRAIL_BYTE_COUNT);
-            } else {
-                key[size++] = (byte) (narrowCodes[weight] >> Byte.SIZE);
-                key[size] = (byte) narrowCodes[weight];
-                size += key[size] == 0 ? 0 : 1;
-            }
+            return Arrays.copyOf(key, size);
+        } finally {
+            EXPANDED_KEY_POOL.resize(reservedBytes, 0);
         }
-        return Arrays.copyOf(key, size);
     }
 
     private int getAsciiCode(char character) {

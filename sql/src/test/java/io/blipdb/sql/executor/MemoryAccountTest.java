@@ -19,6 +19,7 @@ import io.blipdb.sql.expression.Constant;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
 import io.blipdb.sql.type.SqlType;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,10 @@ class MemoryAccountTest {
 
     private List<Object> readNumbers(RowSource source) {
         // These operators use the context only for memory, spill files and for counting rows.
-        StatementContext context = Reflection.newProxy(StatementContext.class, (_, method, _) -> {
+        StatementContext context = Reflection.newProxy(StatementContext.class, (proxy, method, arguments) -> {
+            if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+            }
             if (!method.getName().equals("createSpillFile")) {
                 return method.getName().equals("isForced") ? false : first;
             }

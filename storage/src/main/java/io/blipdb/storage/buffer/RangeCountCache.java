@@ -14,6 +14,9 @@ import java.util.OptionalLong;
 final class RangeCountCache {
     private static final int MAX_RANGE_COUNT = 256;
 
+    /** Bounds have the length of their search values, so a range with longer ones takes the share of several. */
+    private static final int BOUND_BYTES_PER_RANGE = 1024;
+
     /** Examining one change takes about as long as counting this many entries. */
     private static final int ENTRIES_PER_CHANGE = 32;
 
@@ -27,7 +30,9 @@ final class RangeCountCache {
 
     private final Cache<Range, Count> counts = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumSize(MAX_RANGE_COUNT)
+            .maximumWeight(MAX_RANGE_COUNT)
+            .<Range, Count>weigher(
+                    (range, _) -> 1 + (range.from().capacity() + range.to().capacity()) / BOUND_BYTES_PER_RANGE)
             .build();
 
     void recordCount(byte[] from, byte[] to, long version, long entryCount) {

@@ -10,6 +10,9 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.IntervalUnit;
 import io.blipdb.sql.type.TypeKind;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +47,28 @@ public final class SessionDependencies {
                 .toList();
     }
 
+    /** Visits each virtual column once, however many others refer to it. */
     private static boolean dependsOnTimeZone(List<ExpressionNode> nodes, Table table) {
-        return nodes.stream()
-                .anyMatch(node -> isCallOf(node, "unix_timestamp")
-                        || isCallOf(node, "from_unixtime")
-                        || (node instanceof ExpressionNode.ColumnReference reference
-                                && isZoneDependentOperand(
-                                        table.getColumns().get(table.findColumnPosition(reference.name())), table)));
+        Deque<ExpressionNode> pendingNodes = new ArrayDeque<>(nodes);
+        BitSet visitedPositions = new BitSet();
+        while (!pendingNodes.isEmpty()) {
+            ExpressionNode node = pendingNodes.remove();
+            if (isCallOf(node, "unix_timestamp") || isCallOf(node, "from_unixtime")) {
+                return true;
+            }
+            if (node instanceof ExpressionNode.ColumnReference reference) {
+                int position = table.findColumnPosition(reference.name());
+                Column operand = table.getColumns().get(position);
+                if (operand.type().kind() == TypeKind.TIMESTAMP) {
+                    return true;
+                }
+                if (operand.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && !visitedPositions.get(position)) {
+                    visitedPositions.set(position);
+                    pendingNodes.addAll(listNodes(operand));
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the names of the system variables that the expression of {@code column} reads. */
@@ -65,11 +83,6 @@ public final class SessionDependencies {
         if (TableExpressions.listNodes(text).stream().anyMatch(node -> isCallOf(node, "unix_timestamp"))) {
             throw new SqlException(error, objectName, "unix_timestamp");
         }
-    }
-
-    private static boolean isZoneDependentOperand(Column operand, Table table) {
-        return operand.type().kind() == TypeKind.TIMESTAMP
-                || (operand.source().kind() == ValueSource.Kind.GENERATED_VIRTUAL && dependsOnTimeZone(operand, table));
     }
 
     static @Nullable String findSetting(ExpressionNode node) {

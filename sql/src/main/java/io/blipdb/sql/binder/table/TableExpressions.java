@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.expression.Derivation;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.RowValue;
@@ -119,6 +120,7 @@ public final class TableExpressions {
     }
 
     private static Expression bindColumn(String name, List<Column> columns) {
+        StepCounter.countSearch(columns.size());
         int position = Iterables.indexOf(columns, column -> column.name().equalsIgnoreCase(name));
         if (position < 0) {
             throw new SqlException(ErrorCode.BAD_FIELD_ERROR, name, "generated column function");

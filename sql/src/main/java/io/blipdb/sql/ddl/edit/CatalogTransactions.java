@@ -11,6 +11,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.sql.error.StepCounter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -164,7 +165,7 @@ public record CatalogTransactions(
     }
 
     private <T> T applyEdit(CatalogEditor editor, Function<CatalogEditor, T> body) {
-        T result = body.apply(editor);
+        T result = StepCounter.callWithChecks(interruptCheck, () -> body.apply(editor));
         editor.writeChanges();
         editor.checkGrowth(
                 new HeapBudget(manager.getSmallestHeapBytes()).getCatalogBytes() / HEAP_BYTES_PER_CATALOG_BYTE);

@@ -134,7 +134,9 @@ final class ColumnFactory {
                     type,
                     requireNonNull(new ColumnAssigner(column.name(), type).assign(value, valueType, 1, strictContext)));
         } catch (SqlException invalidValue) {
-            throw new SqlException(ErrorCode.INVALID_DEFAULT, column.name()).withCause(invalidValue);
+            throw invalidValue.isTransient()
+                    ? invalidValue
+                    : new SqlException(ErrorCode.INVALID_DEFAULT, column.name()).withCause(invalidValue);
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.SqlText;
 import java.util.Collection;
 import java.util.List;
@@ -42,18 +43,23 @@ public final class Identifiers {
     }
 
     static boolean containsName(Collection<String> names, String name) {
+        StepCounter.countSearch(names.size());
         return names.stream().anyMatch(name::equalsIgnoreCase);
     }
 
     /** Returns the index of the element whose name equals {@code name} in any letter case, or -1. */
     static <T> int findByName(List<T> elements, Function<T, String> getName, String name) {
+        StepCounter.countSearch(elements.size());
         return Iterables.indexOf(elements, element -> getName.apply(element).equalsIgnoreCase(name));
     }
 
     /** Returns {@code prefix} followed by one more than the highest number that follows it in {@code existingNames}. */
     static String generateName(String prefix, Stream<String> existingNames) {
         long highestNumber = existingNames
-                .filter(name -> name.startsWith(prefix))
+                .filter(name -> {
+                    StepCounter.countStep();
+                    return name.startsWith(prefix);
+                })
                 .mapToLong(name -> requireNonNullElse(Ints.tryParse(name.substring(prefix.length())), 0))
                 .max()
                 .orElse(0);

@@ -23,6 +23,7 @@ import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.parser.tree.Partitioning;
 import io.blipdb.sql.parser.tree.SchemaStatement;
@@ -162,6 +163,7 @@ public final class TableDraft {
      */
     public Table build(@Nullable Table source, IntSupplier idAllocator) {
         Identifiers.checkName(name.name(), ErrorCode.WRONG_TABLE_NAME);
+        StepCounter.countSteps(columns.size());
         checkColumns();
         columns.replaceAll(column -> ColumnFactory.qualifySequence(column, name.database()));
         FunctionalKeyParts.addColumns(this, source);

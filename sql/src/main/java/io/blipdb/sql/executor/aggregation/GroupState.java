@@ -27,6 +27,7 @@ final class GroupState {
     }
 
     void addRow(@Nullable Object[] frame, StatementContext context, MemoryReservation memory) {
+        context.countComparisons(accumulators.length);
         hasGrown = false;
         for (Accumulator accumulator : accumulators) {
             long retainedBytes = accumulator.addRow(frame, context);
@@ -45,8 +46,11 @@ final class GroupState {
     /** Writes the group's first row and its aggregate results to {@code frame}. */
     void writeResults(@Nullable Object[] frame, StatementContext context) {
         layout.inputSlots().restoreValues(firstRow, frame);
+        long heldBytes = 0;
         for (int index = 0; index < accumulators.length; index++) {
-            frame[layout.resultSlots()[index]] = accumulators[index].getResult(context);
+            Object result = accumulators[index].getResult(context);
+            heldBytes = context.reserveElementMemory(layout, heldBytes, result);
+            frame[layout.resultSlots()[index]] = result;
         }
     }
 }

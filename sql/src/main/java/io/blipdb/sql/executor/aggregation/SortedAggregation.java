@@ -84,8 +84,10 @@ public record SortedAggregation(
         /** Evaluates the keys of the current row, and returns how many leading keys equal those of the open group. */
         private int evaluateKeys() {
             int sharedKeyCount = 0;
+            long heldBytes = 0;
             for (int index = 0; index < rowKeys.length; index++) {
                 rowKeys[index] = plan.keys.get(index).evaluate(frame, context);
+                heldBytes = context.reserveElementMemory(plan, heldBytes, rowKeys[index]);
                 if (sharedKeyCount == index && comparators.get(index).compare(rowKeys[index], groupKeys[index]) == 0) {
                     sharedKeyCount++;
                 }
@@ -104,6 +106,7 @@ public record SortedAggregation(
         /** Closes and produces the groups from the highest level down to {@code lastLevel}. */
         boolean emitGroups(int lastLevel) {
             for (int level = rowKeys.length; level >= lastLevel && !groups.isEmpty(); level--) {
+                context.countComparisons(groupKeys.length);
                 groups.removeLast().writeResults(frame, context);
                 reservations.removeLast().releaseAll();
                 if (plan.rollup != null) {

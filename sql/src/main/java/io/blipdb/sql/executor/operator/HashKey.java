@@ -46,12 +46,14 @@ public final class HashKey {
             return computePart(0, frame, context, allowsNull);
         }
         Object[] key = new Object[parts.length];
+        long heldBytes = 0;
         for (int index = 0; index < parts.length; index++) {
             Object part = computePart(index, frame, context, allowsNull);
             if (part == null) {
                 return null;
             }
             key[index] = part;
+            heldBytes = context.reserveElementMemory(this, heldBytes, part);
         }
         return new CompositeKey(key);
     }

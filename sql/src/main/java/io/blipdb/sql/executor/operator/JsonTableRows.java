@@ -33,7 +33,7 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
             @Nullable JsonValue onEmpty,
             @Nullable JsonValue onError) {
         private @Nullable Object computeValue(JsonValue row, long rowNumber, ConversionContext context) {
-            List<JsonValue> matches = path.selectValues(row);
+            List<JsonValue> matches = path.selectValues(row, context);
             return switch (kind) {
                 case ORDINALITY -> rowNumber;
                 case EXISTS -> assigner.assign(matches.isEmpty() ? 0L : 1L, SqlType.BIGINT, rowNumber, context);
@@ -51,6 +51,7 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
             if (!isStorable) {
                 return assignDefault(onError, ErrorCode.WRONG_JSON_TABLE_VALUE, context);
             }
+            context.countRead(match);
             try {
                 if (match instanceof JsonValue.Text(String encoded, String typeName)
                         && typeName.equals("BLOB")
@@ -60,7 +61,8 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
                 }
                 return assigner.assignJsonScalar(removeZoneDesignator(match), context);
             } catch (SqlException error) {
-                if (onError == null && error.getCode() == ErrorCode.INVALID_JSON_VALUE_FOR_CAST) {
+                if (error.isTransient()
+                        || (onError == null && error.getCode() == ErrorCode.INVALID_JSON_VALUE_FOR_CAST)) {
                     throw error;
                 }
                 return assignDefault(onError, ErrorCode.JT_VALUE_OUT_OF_RANGE, context);
@@ -89,12 +91,14 @@ public record JsonTableRows(Operand<JsonValue> document, JsonPath rowPath, int r
         JsonValue root = document.evaluate(frame, context);
         var strictContext = new StrictEvaluationContext(context);
         long rowNumber = 0;
-        for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root)) {
+        for (JsonValue row : root == null ? List.<JsonValue>of() : rowPath.selectValues(root, context)) {
             context.countKeyedRow();
             rowNumber++;
             frame[rowSlot] = row;
+            long heldBytes = 0;
             for (Field field : fields) {
                 frame[field.slot] = field.computeValue(row, rowNumber, strictContext);
+                heldBytes = context.reserveElementMemory(this, heldBytes, frame[field.slot]);
             }
             if (!consumer.acceptRow()) {
                 return false;

@@ -20,8 +20,10 @@ public record Projection(RowSource input, Computation[] computations) implements
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
         return input.produceRows(frame, context, () -> {
+            long heldBytes = 0;
             for (Computation computation : computations) {
                 frame[computation.slot] = computation.expression.evaluate(frame, context);
+                heldBytes = context.reserveElementMemory(this, heldBytes, frame[computation.slot]);
             }
             return consumer.acceptRow();
         });

@@ -30,8 +30,10 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
 
     /** Evaluates the sort keys on {@code frame} into {@code row}. */
     public void computeKeys(@Nullable Object[] frame, StatementContext context, @Nullable Object[] row) {
+        long heldBytes = 0;
         for (int index = 0; index < keys.size(); index++) {
             row[offset + index] = keys.get(index).expression().evaluate(frame, context);
+            heldBytes = context.reserveElementMemory(this, heldBytes, row[offset + index]);
         }
     }
 
@@ -43,7 +45,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
     /** Sorts {@code rows} whose keys before {@code keyIndex} are equal. */
     private void sortFromKey(int keyIndex, List<@Nullable Object[]> rows, StatementContext context) {
         if (keyIndex == keys.size() || rows.size() < MINIMUM_PREFIX_SORT_SIZE) {
-            rows.sort(this);
+            rows.sort((left, right) -> compareAndCount(left, right, context));
             return;
         }
         long[] prefixes = sortByPrefix(keyIndex, rows, context);
@@ -88,8 +90,19 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
         }
         rows.sort((left, right) -> {
             context.countWork(RowWork.BUFFERED);
-            return compare(left, right);
+            return compareAndCount(left, right, context);
         });
+    }
+
+    /** Like {@link #compare}, and reports the work, which grows with the number and size of the keys. */
+    private int compareAndCount(@Nullable Object[] left, @Nullable Object[] right, StatementContext context) {
+        int order = 0;
+        for (int index = 0; order == 0 && index < keys.size(); index++) {
+            context.countComparisons(1);
+            context.countRead(left[offset + index]);
+            order = comparators.get(index).compare(left[offset + index], right[offset + index]);
+        }
+        return order;
     }
 
     @Override

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record SingleRow() implements RowSource {
     @Override
     public boolean produceRows(@Nullable Object[] frame, StatementContext context, RowConsumer consumer) {
+        context.countComparisons(1);
         return consumer.acceptRow();
     }
 }

@@ -19,9 +19,17 @@ import java.util.stream.IntStream;
 
 /** Comparison of scalars and of rows, and BETWEEN. */
 public final class Comparisons {
+    /** The result of equal elements of two rows, which the later elements decide. */
+    private static final Long UNDECIDED = -1L;
+
     private Comparisons() {}
 
     public static Expression create(ComparisonOperator operator, Expression left, Expression right) {
+        return create(operator, left, right, Logic.toValue(isSatisfied(operator, 0)));
+    }
+
+    private static Expression create(
+            ComparisonOperator operator, Expression left, Expression right, Long resultIfEqual) {
         boolean areIntegers =
                 left.type().family() == TypeFamily.INTEGER && right.type().family() == TypeFamily.INTEGER;
         SqlType type = areIntegers ? SqlType.BIGINT : Coercions.getComparisonType(left, right);
@@ -36,7 +44,7 @@ public final class Comparisons {
             return createNullSafeEqual(first, second, order);
         }
         Long resultIfLess = Logic.toValue(isSatisfied(operator, -1));
-        Long resultIfEqual = Logic.toValue(isSatisfied(operator, 0));
+
         Long resultIfGreater = Logic.toValue(isSatisfied(operator, 1));
         return Logic.derivePredicate().build(List.of(first, second), (row, context) -> {
             Object leftValue = first.evaluate(row, context);
@@ -79,14 +87,13 @@ public final class Comparisons {
         if (left.size() != right.size()) {
             throw new SqlException(ErrorCode.OPERAND_COLUMNS, left.size());
         }
-        List<Expression> results = compareElements(operator, left, right);
-        if (results.size() == 1) {
-            return results.getFirst();
+        if (left.size() == 1) {
+            return create(operator, left.getFirst(), right.getFirst());
         }
         return switch (operator) {
-            case EQUAL, NULL_SAFE_EQUAL -> Logic.createAnd(results);
-            case NOT_EQUAL -> Logic.createOr(results);
-            default -> selectAtFirstDifference(compareElements(ComparisonOperator.EQUAL, left, right), results);
+            case EQUAL, NULL_SAFE_EQUAL -> Logic.createAnd(compareElements(operator, left, right));
+            case NOT_EQUAL -> Logic.createOr(compareElements(operator, left, right));
+            default -> selectAtFirstDifference(operator, left, right);
         };
     }
 
@@ -137,13 +144,21 @@ public final class Comparisons {
                 .toList();
     }
 
-    private static Expression selectAtFirstDifference(List<Expression> equalities, List<Expression> results) {
+    /** Evaluates each element at most once, or nested comparisons would take exponential time. */
+    private static Expression selectAtFirstDifference(
+            ComparisonOperator operator, List<Expression> left, List<Expression> right) {
+        int lastIndex = left.size() - 1;
+        List<Expression> results = IntStream.rangeClosed(0, lastIndex)
+                .mapToObj(index -> index == lastIndex
+                        ? create(operator, left.get(index), right.get(index))
+                        : create(operator, left.get(index), right.get(index), UNDECIDED))
+                .toList();
         return Logic.derivePredicate().build(results, (row, context) -> {
-            int index = 0;
-            while (index < results.size() - 1 && equalities.get(index).isTrue(row, context)) {
-                index++;
+            Object result = UNDECIDED;
+            for (int index = 0; UNDECIDED.equals(result); index++) {
+                result = results.get(index).evaluate(row, context);
             }
-            return results.get(index).evaluate(row, context);
+            return result;
         });
     }
 

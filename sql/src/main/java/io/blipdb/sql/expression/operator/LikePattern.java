@@ -74,6 +74,7 @@ public final class LikePattern {
         int patternIndex = 0;
         int retryTextIndex = 0;
         int retryPatternIndex = -1;
+        context.countComparisons(((long) text.length() + elements.length) / EvaluationContext.BYTES_PER_COMPARISON);
         for (int stepCount = 1; textIndex < text.length(); stepCount++) {
             if (stepCount % EvaluationContext.COMPARISONS_PER_REPORT == 0) {
                 context.countComparisons(EvaluationContext.COMPARISONS_PER_REPORT);

@@ -74,6 +74,7 @@ final class ConcatenationAccumulator implements Accumulator {
         @Nullable Object[] sortValues = new Object[definition.sortKeys().size()];
         for (int i = 0; i < sortValues.length; i++) {
             sortValues[i] = definition.sortKeys().get(i).expression().evaluate(row, context);
+            var _ = context.reserveElementMemory(definition, sizeBytes, sortValues[i]);
             sizeBytes += Values.estimateSizeBytes(sortValues[i]);
         }
         items.add(new Item(text, sortValues));
@@ -86,8 +87,23 @@ final class ConcatenationAccumulator implements Accumulator {
         if (items.isEmpty()) {
             return null;
         }
-        items.sort(definition.order());
-        String text = items.stream().map(Item::text).collect(Collectors.joining(definition.separator()));
+        items.sort((left, right) -> {
+            context.countComparisons(1);
+            for (Object sortValue : left.sortValues()) {
+                context.countRead(sortValue);
+            }
+            return definition.order().compare(left, right);
+        });
+        // A character has at least one byte, so the items after these are cut anyway.
+        long length = -definition.separator().length();
+        int itemCount = 0;
+        while (itemCount < items.size() && length <= maxLengthBytes) {
+            length += (long) definition.separator().length()
+                    + items.get(itemCount++).text().length();
+        }
+        context.reserveValueMemory(definition, length);
+        String text =
+                items.stream().limit(itemCount).map(Item::text).collect(Collectors.joining(definition.separator()));
         int end = definition.collation().getCharacterSet().findPrefixEnd(text, maxLengthBytes);
         if (end < text.length()) {
             context.reportInvalidData(ErrorCode.CUT_VALUE_GROUP_CONCAT, items.size());

@@ -28,6 +28,7 @@ final class DistinctAccumulator implements Accumulator {
         long sizeBytes = ENTRY_OVERHEAD_BYTES;
         for (int i = 0; i < keys.length; i++) {
             keys[i] = Values.toHashKey(arguments.get(i).type(), arguments.get(i).evaluate(row, context));
+            var _ = context.reserveElementMemory(arguments, sizeBytes, keys[i]);
             sizeBytes += Values.estimateSizeBytes(keys[i]);
         }
         return seenKeys.add(keys.length == 1 ? keys[0] : Arrays.asList(keys))

@@ -10,12 +10,12 @@ import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.json.JsonPath;
 import io.blipdb.sql.type.json.JsonPathParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /** Conversions of the arguments of JSON functions. */
@@ -32,7 +32,10 @@ final class JsonArguments {
     }
 
     static Operand<JsonPath> asPath(Call call, int index) {
-        return call.asText(index).mapCached((text, _) -> JsonPathParser.parsePath(text));
+        return call.asText(index).mapCached((text, context) -> {
+            context.reserveCopyMemory(call.get(index), text.length());
+            return JsonPathParser.parsePath(text);
+        });
     }
 
     /** Converts a path that must select at most one value. */
@@ -47,11 +50,11 @@ final class JsonArguments {
 
     /** Converts the first argument to the part of it that the optional path at {@code pathIndex} selects. */
     static Operand<JsonValue> asSelection(
-            Call call, int pathIndex, BiFunction<JsonPath, JsonValue, List<JsonValue>> selector) {
+            Call call, int pathIndex, Operand.Combiner<JsonPath, JsonValue, List<JsonValue>> selector) {
         return asDocument(call, 0)
                 .combineWith(
                         asSinglePath(call.withDefault(pathIndex, "$"), pathIndex),
-                        (document, path) -> selector.apply(path, document))
+                        (document, path, context) -> selector.combine(path, document, context))
                 .map((matches, _) -> matches.isEmpty() ? null : matches.getFirst());
     }
 
@@ -70,7 +73,12 @@ final class JsonArguments {
         call.checkArgumentCount((call.size() - firstIndex) % 2 == 0);
         List<Operand<Map.Entry<K, JsonValue>>> pairs = new ArrayList<>();
         for (int index = firstIndex; index < call.size(); index += 2) {
-            pairs.add(keyConverter.apply(index).combineWith(asElement(call, index + 1), Map::entry));
+            Object producer = new Object();
+            pairs.add(keyConverter.apply(index).combineWith(asElement(call, index + 1), (key, element, context) -> {
+                context.reserveCopyMemory(
+                        producer, Values.estimateLargeSizeBytes(key) + Values.estimateLargeSizeBytes(element));
+                return Map.entry(key, element);
+            }));
         }
         return Operand.ofAll(pairs);
     }

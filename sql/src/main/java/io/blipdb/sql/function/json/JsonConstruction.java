@@ -3,6 +3,7 @@ package io.blipdb.sql.function.json;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions that build or merge documents, or turn them into text. */
 public final class JsonConstruction {
@@ -39,21 +41,30 @@ public final class JsonConstruction {
                 "json_pretty",
                 1,
                 call -> JsonArguments.deriveText(SqlType.JSON_TEXT)
-                        .apply(JsonArguments.asDocument(call, 0), (document, _) -> JsonWriter.formatPretty(document)));
+                        .apply(JsonArguments.asDocument(call, 0), (document, context) -> {
+                            context.reserveValueMemory(call, JsonWriter.estimateIndentationBytes(document, 0));
+                            return JsonWriter.formatPretty(document);
+                        }));
         registry.define(
                 "json_quote",
                 1,
                 call -> deriveText(call, call.getDisplayLength(0) * 6 + 2)
                         .apply(
                                 Operand.asValue(call.get(0)).map((value, _) -> requireText(value, call)),
-                                (text, context) -> call.checkResultLength(text.length(), context)
-                                        ? JsonWriter.formatDocument(new JsonValue.Text(text))
-                                        : null));
+                                (text, context) -> quoteText(text, call, context)));
         registry.define(
                 "json_unquote",
                 1,
                 call -> deriveText(call, call.getDisplayLength(0))
                         .apply(Operand.asValue(call.get(0)), (value, _) -> unquoteValue(value)));
+    }
+
+    private static @Nullable String quoteText(String text, Call call, EvaluationContext context) {
+        if (!call.checkResultLength(text.length(), context)) {
+            return null;
+        }
+        context.reserveValueMemory(call, JsonValue.estimateEscapedLength(text));
+        return JsonWriter.formatDocument(new JsonValue.Text(text));
     }
 
     private static Expression bindObject(Call call) {
@@ -79,6 +90,7 @@ public final class JsonConstruction {
                 if (!(patch instanceof JsonValue.Mapping)) {
                     result = patch;
                 } else if (result != null) {
+                    context.countRead(result);
                     result = applyPatch(result, patch);
                 }
             }
@@ -90,8 +102,11 @@ public final class JsonConstruction {
         return Derivation.of(SqlType.JSON)
                 .apply(
                         Operand.ofAll(call.convertFrom(0, index -> JsonArguments.asDocument(call, index))),
-                        (documents, _) -> documents.stream()
-                                .reduce(JsonConstruction::mergePreserving)
+                        (documents, context) -> documents.stream()
+                                .reduce((merged, next) -> {
+                                    context.countRead(merged);
+                                    return mergePreserving(merged, next);
+                                })
                                 .orElseThrow());
     }
 

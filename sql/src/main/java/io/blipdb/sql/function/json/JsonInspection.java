@@ -86,9 +86,12 @@ public final class JsonInspection {
                 .apply(
                         JsonArguments.asDocument(call, 0),
                         Operand.ofAll(call.convertFrom(1, index -> JsonArguments.asPath(call, index))),
-                        (document, paths, _) -> {
+                        (document, paths, context) -> {
                             List<JsonValue> matches = new ArrayList<>();
-                            paths.forEach(path -> matches.addAll(path.selectValues(document)));
+                            for (JsonPath path : paths) {
+                                matches.addAll(path.selectValues(document, context));
+                                context.reserveValueMemory(call, matches.size() * JsonValue.NODE_BYTES);
+                            }
                             if (matches.isEmpty()) {
                                 return null;
                             }
@@ -109,7 +112,9 @@ public final class JsonInspection {
                 : declared;
         ColumnAssigner assigner = new ColumnAssigner(call.name(), type);
         Operand<List<JsonValue>> selection = JsonArguments.asDocument(call, 0)
-                .combineWith(JsonArguments.asPath(call, 1), (document, path) -> path.selectValues(document));
+                .combineWith(
+                        JsonArguments.asPath(call, 1),
+                        (document, path, context) -> path.selectValues(document, context));
         Expression onEmpty = Coercions.coerceTo(call.get(3), type);
         Expression onError = Coercions.coerceTo(call.get(4), type);
         boolean failsOnEmpty = call.getConstantOr(5, 0) != 0;
@@ -132,7 +137,10 @@ public final class JsonInspection {
                     throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, type.kind(), call.name());
                 }
                 return assigner.assignJsonScalar(matches.getFirst(), new StrictEvaluationContext(context));
-            } catch (SqlException _) {
+            } catch (SqlException error) {
+                if (error.isTransient()) {
+                    throw error;
+                }
                 if (failsOnError) {
                     throw new SqlException(ErrorCode.DATA_OUT_OF_RANGE, type.kind(), call.name());
                 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.FunctionRegistry;
 import io.blipdb.sql.type.JsonValue;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 /** Functions that return a changed copy of a document. */
 public final class JsonModification {
     private interface Change {
-        JsonValue apply(JsonValue document, JsonPath path, JsonValue value);
+        JsonValue apply(JsonValue document, JsonPath path, JsonValue value, EvaluationContext context);
     }
 
     private JsonModification() {}
@@ -30,19 +31,20 @@ public final class JsonModification {
         defineChange(
                 registry,
                 "json_set",
-                (document, path, value) -> path.selectValues(document).isEmpty()
-                        ? addValue(document, path, value)
-                        : path.replaceValue(document, _ -> value));
+                (document, path, value, context) ->
+                        path.selectValues(document, context).isEmpty()
+                                ? addValue(document, path, value)
+                                : path.replaceValue(document, _ -> value));
         defineChange(
                 registry,
                 "json_insert",
-                (document, path, value) ->
-                        path.selectValues(document).isEmpty() ? addValue(document, path, value) : document);
-        defineChange(registry, "json_replace", (document, path, value) -> path.replaceValue(document, _ -> value));
+                (document, path, value, context) ->
+                        path.selectValues(document, context).isEmpty() ? addValue(document, path, value) : document);
+        defineChange(registry, "json_replace", (document, path, value, _) -> path.replaceValue(document, _ -> value));
         defineChange(
                 registry,
                 "json_array_append",
-                (document, path, value) -> path.replaceValue(
+                (document, path, value, _) -> path.replaceValue(
                         document, target -> insertElement(target, new JsonPath.Element(Integer.MAX_VALUE), value)));
         defineChange(registry, "json_array_insert", JsonModification::insertIntoArray);
         registry.define(
@@ -53,10 +55,11 @@ public final class JsonModification {
                         .apply(
                                 JsonArguments.asDocument(call, 0),
                                 Operand.ofAll(call.convertFrom(1, index -> JsonArguments.asSinglePath(call, index))),
-                                (document, paths, _) -> {
+                                (document, paths, context) -> {
                                     JsonValue result = document;
                                     for (JsonPath path : paths) {
-                                        result = removeValue(result, path);
+                                        context.countRead(result);
+                                        result = removeValue(result, path, context);
                                     }
                                     return result;
                                 }));
@@ -71,10 +74,11 @@ public final class JsonModification {
                         .apply(
                                 JsonArguments.asDocument(call, 0),
                                 JsonArguments.asPairs(call, 1, index -> JsonArguments.asSinglePath(call, index)),
-                                (document, pairs, _) -> {
+                                (document, pairs, context) -> {
                                     JsonValue result = document;
                                     for (Map.Entry<JsonPath, JsonValue> pair : pairs) {
-                                        result = change.apply(result, pair.getKey(), pair.getValue());
+                                        context.countRead(result);
+                                        result = change.apply(result, pair.getKey(), pair.getValue(), context);
                                     }
                                     return result;
                                 }));
@@ -91,11 +95,12 @@ public final class JsonModification {
         });
     }
 
-    private static JsonValue insertIntoArray(JsonValue document, JsonPath path, JsonValue value) {
+    private static JsonValue insertIntoArray(
+            JsonValue document, JsonPath path, JsonValue value, EvaluationContext context) {
         if (path.steps().isEmpty() || !(path.steps().getLast() instanceof JsonPath.Element element)) {
             throw new SqlException(ErrorCode.INVALID_JSON_PATH_ARRAY_CELL);
         }
-        if (path.getParent().selectWithoutWrapping(document).isEmpty()) {
+        if (path.getParent().selectWithoutWrapping(document, context).isEmpty()) {
             return document;
         }
         return path.getParent()
@@ -104,20 +109,20 @@ public final class JsonModification {
                         parent -> parent instanceof JsonValue.Array ? insertElement(parent, element, value) : parent);
     }
 
-    private static JsonValue removeValue(JsonValue document, JsonPath path) {
+    private static JsonValue removeValue(JsonValue document, JsonPath path, EvaluationContext context) {
         if (path.steps().isEmpty()) {
             throw new SqlException(ErrorCode.JSON_VACUOUS_PATH);
         }
         if (path.steps().getLast() instanceof JsonPath.Element
-                && !path.selectValues(document).isEmpty()
-                && !(path.getParent().selectValues(document).getFirst() instanceof JsonValue.Array)) {
+                && !path.selectValues(document, context).isEmpty()
+                && !(path.getParent().selectValues(document, context).getFirst() instanceof JsonValue.Array)) {
             // The only element of a value that is no array is the value itself.
-            return path.steps().size() == 1 ? document : removeValue(document, path.getParent());
+            return path.steps().size() == 1 ? document : removeValue(document, path.getParent(), context);
         }
         return path.getParent().replaceValue(document, parent -> switch (path.steps()
                 .getLast()) {
             case JsonPath.Element element
-            when parent instanceof JsonValue.Array(List<JsonValue> elements) ->
+            when parent instanceof JsonValue.Array(List<JsonValue> elements, long _) ->
                 new JsonValue.Array(IntStream.range(0, elements.size())
                         .filter(index -> index != element.resolveIndex(elements.size()))
                         .mapToObj(elements::get)

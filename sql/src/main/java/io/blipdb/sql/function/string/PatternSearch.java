@@ -1,41 +1,52 @@
 package io.blipdb.sql.function.string;
 
+import com.google.common.base.CharMatcher;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.expression.EvaluationContext;
+import io.blipdb.sql.function.Call;
 import io.blipdb.sql.type.Values;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The search of one string with {@code java.util.regex}, whose syntax is nearly that of the ICU library in MySQL.
- * Backtracking is bounded by counting the characters that the matcher reads.
+ * Backtracking is bounded by counting the characters that the matcher reads, and the {@link PatternProbes} that it passes.
  */
 final class PatternSearch {
     private static final long BASE_READ_LIMIT = 2_000_000;
     private static final long READ_LIMIT_PER_CHARACTER = 100;
 
-    /** A compiled pattern takes about a hundred bytes for each character. */
+    private static final int READS_PER_REPORT = 256;
     private static final int MAX_PATTERN_LENGTH = 65_535;
+    private static final long BYTES_PER_PATTERN_CHARACTER = 100;
+    private static final long COMPARISONS_PER_PATTERN_CHARACTER = 32;
+
+    /** Java builds a table for a pattern that starts with a literal, in quadratic time. A leading probe prevents that. */
+    private static final int MAX_OPTIMIZED_LENGTH = 1024;
 
     private final String text;
     private final Matcher matcher;
 
-    PatternSearch(Pattern pattern, String text) {
+    private final EvaluationContext context;
+
+    PatternSearch(Pattern pattern, String text, EvaluationContext context) {
         if (PatternTranslation.needsUnsupportedFolding(pattern, text)) {
             throw SqlException.unsupported(
                     "a case-insensitive back reference, or run of more than seven s, in text with a letter such as ß");
         }
         this.text = text;
-        this.matcher = pattern.matcher(new MeteredText(text));
+        this.context = context;
+        this.matcher = pattern.matcher(new MeteredText(text, context)).useTransparentBounds(true);
     }
 
     /**
      * Compiles {@code pattern} with the flags of a {@code match_type} argument; a later flag overrides an earlier one.
      */
-    static Pattern compilePattern(String pattern, String options, String functionName) {
+    static Pattern compilePattern(String pattern, String options, Call call, EvaluationContext context) {
         int flags = Pattern.UNICODE_CHARACTER_CLASS;
         for (int i = 0; i < options.length(); i++) {
             flags = switch (options.charAt(i)) {
@@ -44,7 +55,7 @@ final class PatternSearch {
                 case 'm' -> flags | Pattern.MULTILINE;
                 case 'n' -> flags | Pattern.DOTALL;
                 case 'u' -> flags | Pattern.UNIX_LINES;
-                default -> throw new SqlException(ErrorCode.WRONG_ARGUMENTS, functionName);
+                default -> throw new SqlException(ErrorCode.WRONG_ARGUMENTS, call.name());
             };
         }
         if (pattern.length() > MAX_PATTERN_LENGTH) {
@@ -54,11 +65,22 @@ final class PatternSearch {
         if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
         }
+        context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
+        String translated = PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0);
+        context.reserveCopyMemory(call, BYTES_PER_PATTERN_CHARACTER * translated.length());
         try {
-            return Pattern.compile(
-                    PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0), flags);
+            // A probe could complete an invalid pattern. The empty alternative avoids the table of a literal.
+            var _ = Pattern.compile("|" + translated, flags);
         } catch (PatternSyntaxException e) {
             throw createSyntaxError(e).withCause(e);
+        }
+        try {
+            return Pattern.compile(
+                    (pattern.length() > MAX_OPTIMIZED_LENGTH ? PatternProbes.PROBE : "")
+                            + PatternProbes.insertProbes(translated),
+                    flags);
+        } catch (PatternSyntaxException e) {
+            throw new SqlException(ErrorCode.REGEXP_PATTERN_TOO_BIG).withCause(e);
         }
     }
 
@@ -68,7 +90,7 @@ final class PatternSearch {
             case "Illegal repetition range" -> new SqlException(ErrorCode.REGEXP_MAX_LT_MIN);
             case "Unclosed character class" -> new SqlException(ErrorCode.REGEXP_MISSING_CLOSE_BRACKET);
             case "Illegal character range" -> new SqlException(ErrorCode.REGEXP_INVALID_RANGE);
-            default -> new SqlException(ErrorCode.REGEXP_RULE_SYNTAX, 1, cause.getIndex() + 1);
+            default -> new SqlException(ErrorCode.REGEXP_RULE_SYNTAX, 1, cause.getIndex());
         };
     }
 
@@ -78,8 +100,7 @@ final class PatternSearch {
             throw new SqlException(ErrorCode.REGEXP_INDEX_OUTOFBOUNDS_ERROR);
         }
         matcher.region(text.offsetByCodePoints(0, (int) position - 1), text.length())
-                .useAnchoringBounds(false)
-                .useTransparentBounds(true);
+                .useAnchoringBounds(false);
         return this;
     }
 
@@ -108,41 +129,66 @@ final class PatternSearch {
 
     /** Replaces one match, or all if {@code occurrence} is 0. Returns null if the result grows too long. */
     @Nullable
-    String replaceMatches(String replacement, long occurrence, IntPredicate isLengthAllowed) {
+    String replaceMatches(String replacement, long occurrence, Call call) {
         StringBuilder result = new StringBuilder();
+        long referenceCount = CharMatcher.is('$').countIn(replacement);
         for (boolean isFound = findOccurrence(occurrence); isFound; isFound = occurrence == 0 && findOccurrence(1)) {
+            context.countComparisons(replacement.length());
+            if (referenceCount > 0) {
+                context.reserveValueMemory(call, result.length() + referenceCount * findLongestGroupLength());
+            }
             try {
                 matcher.appendReplacement(result, replacement);
             } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
                 throw new SqlException(ErrorCode.REGEXP_INDEX_OUTOFBOUNDS_ERROR).withCause(e);
             }
-            if (!isLengthAllowed.test(result.length())) {
+            if (!call.checkResultLength(result.length(), context)) {
                 return null;
             }
         }
         return matcher.appendTail(result).toString();
     }
 
+    private int findLongestGroupLength() {
+        context.countComparisons(matcher.groupCount());
+        return IntStream.rangeClosed(0, matcher.groupCount())
+                .map(group -> matcher.end(group) - matcher.start(group))
+                .max()
+                .orElseThrow();
+    }
+
     private static final class MeteredText implements CharSequence {
         private final String text;
+        private final EvaluationContext context;
         private long remainingReads;
+        private long remainingProbes;
 
-        MeteredText(String text) {
+        MeteredText(String text, EvaluationContext context) {
             this.text = text;
+            this.context = context;
             this.remainingReads = BASE_READ_LIMIT + READ_LIMIT_PER_CHARACTER * text.length();
+            this.remainingProbes = remainingReads;
         }
 
         @Override
         public char charAt(int index) {
-            if (--remainingReads < 0) {
-                throw new SqlException(ErrorCode.REGEXP_TIME_OUT);
-            }
+            countStep(--remainingReads);
             return text.charAt(index);
         }
 
         @Override
         public int length() {
+            countStep(--remainingProbes);
             return text.length();
+        }
+
+        private void countStep(long remainingCount) {
+            if (remainingCount < 0) {
+                throw new SqlException(ErrorCode.REGEXP_TIME_OUT);
+            }
+            if (remainingCount % READS_PER_REPORT == 0) {
+                context.countComparisons(READS_PER_REPORT);
+            }
         }
 
         @Override

@@ -33,6 +33,8 @@ final class PatternTranslation {
     /** An empty group that precedes each case-insensitive back reference, and each cut in overlapping foldings. */
     private static final String INEXACT_FOLDING_MARKER = "(?i:)";
 
+    private static final String COMPILED_FOLDING_MARKER = PatternProbes.insertProbes(INEXACT_FOLDING_MARKER);
+
     private static final Pattern CODE_POINT_ESCAPE =
             Pattern.compile("\\\\(?:x\\{(\\p{XDigit}{1,5})}|[xu](\\p{XDigit}+))");
     private static final Pattern FLAGS = Pattern.compile("\\(\\?([a-z]*)-?([a-z]*)[:)]");
@@ -61,7 +63,7 @@ final class PatternTranslation {
 
     /** Returns whether {@code pattern} could miss a match in {@code text} by a long case folding, which Java lacks. */
     static boolean needsUnsupportedFolding(Pattern pattern, String text) {
-        return pattern.pattern().contains(INEXACT_FOLDING_MARKER)
+        return pattern.pattern().contains(COMPILED_FOLDING_MARKER)
                 && text.chars()
                         .anyMatch(unit -> unit > Ascii.MAX
                                 && foldCase(Character.toString(unit)).length() > 1);

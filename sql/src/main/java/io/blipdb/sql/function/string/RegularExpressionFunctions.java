@@ -73,16 +73,18 @@ public final class RegularExpressionFunctions {
                         asSearch(call, 3, 5),
                         call.asString(2, collation),
                         call.asLong(4),
-                        (search, replacement, occurrence, context) -> search.replaceMatches(
-                                replacement, occurrence, length -> call.checkResultLength(length, context)));
+                        (search, replacement, occurrence, _) -> search.replaceMatches(replacement, occurrence, call));
     }
 
     private static Operand<PatternSearch> asSearch(Call call, int positionIndex, int optionsIndex) {
         Collation collation = call.resolveCollation(0, 1);
         Operand<Pattern> pattern = Operand.ofAll(
                         List.of(asSearchText(call.get(1), collation), call.asText(optionsIndex)))
-                .mapCached((texts, _) -> PatternSearch.compilePattern(
-                        texts.getFirst(), (collation.isCaseInsensitive() ? "i" : "c") + texts.getLast(), call.name()));
+                .mapCached((texts, context) -> PatternSearch.compilePattern(
+                        texts.getFirst(),
+                        (collation.isCaseInsensitive() ? "i" : "c") + texts.getLast(),
+                        call,
+                        context));
         return pattern.combineWith(asSearchText(call.get(0), collation), PatternSearch::new)
                 .combineWith(call.asLong(positionIndex), PatternSearch::startAt);
     }

@@ -111,12 +111,10 @@ public final class StringAssembly {
     private static @Nullable String replaceAll(
             Call call, Collation collation, String text, String target, String replacement, EvaluationContext context) {
         CharacterSet characterSet = collation.getCharacterSet();
-        long length = characterSet.countBytes(text);
+        var search = new SubstringSearch(target, context);
         long growthBytes = characterSet.countBytes(replacement) - characterSet.countBytes(target);
-        for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
-            length += growthBytes;
-        }
-        return call.checkPacketLimit(length, context) ? text.replace(target, replacement) : null;
+        long length = characterSet.countBytes(text) + search.countOccurrences(text) * growthBytes;
+        return call.checkPacketLimit(length, context) ? search.replaceAll(text, replacement) : null;
     }
 
     private static Expression bindInsert(Call call) {

@@ -150,13 +150,20 @@ public final class StringInspection {
         SqlType setType = call.getType(1);
         boolean usesDeclaredOrder =
                 setType.kind() == TypeKind.SET && call.get(0).variability().isFixedInStatement();
-        return deriveNumber().apply(call.asString(0, collation), call.asString(1, collation), (target, text, _) -> {
-            Iterable<String> members = Members.splitSet(text);
-            // The commas make trailing spaces significant under every collation.
-            int index = Iterables.indexOf(members, member -> collation.compare(member + ",", target + ",") == 0);
-            return (index >= 0 && usesDeclaredOrder ? Members.findIndex(setType, Iterables.get(members, index)) : index)
-                    + 1L;
-        });
+        return deriveNumber()
+                .apply(call.asString(0, collation), call.asString(1, collation), (target, text, context) -> {
+                    Iterable<String> members = Members.splitSet(text);
+                    // The commas make trailing spaces significant under every collation.
+                    String delimitedTarget = target + ",";
+                    int index = Iterables.indexOf(members, member -> {
+                        context.countComparisons((long) member.length() + delimitedTarget.length());
+                        return collation.compare(member + ",", delimitedTarget) == 0;
+                    });
+                    return (index >= 0 && usesDeclaredOrder
+                                    ? Members.findIndex(setType, Iterables.get(members, index))
+                                    : index)
+                            + 1L;
+                });
     }
 
     private static Expression bindField(Call call) {

@@ -1,8 +1,7 @@
 package io.blipdb.sql.function.string;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import io.blipdb.sql.expression.Derivation;
+import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.Operand;
 import io.blipdb.sql.function.Call;
@@ -53,14 +52,14 @@ public final class StringSlicing {
                                 asSubject(call, 0),
                                 asSubject(call, 1),
                                 call.asLong(2),
-                                (text, delimiter, count, _) -> count < 0
+                                (text, delimiter, count, context) -> count < 0
                                                 && call.getType(0)
                                                         .collation()
                                                         .getCharacterSet()
                                                         .isUnicode()
                                                 && delimiter.length() > 1
-                                        ? keepLastParts(text, delimiter, count)
-                                        : cutAtDelimiter(text, delimiter, count)));
+                                        ? keepLastParts(text, delimiter, count, context)
+                                        : cutAtDelimiter(text, delimiter, count, context)));
         defineTrim(registry, "ltrim", StringSlicing::trimLeading);
         defineTrim(registry, "rtrim", StringSlicing::trimTrailing);
         defineTrim(registry, "trim", (text, affix) -> trimTrailing(trimLeading(text, affix), affix));
@@ -120,15 +119,16 @@ public final class StringSlicing {
                                 text, position < 0 ? Values.countCharacters(text) + position : position - 1, length));
     }
 
-    private static String cutAtDelimiter(String text, String delimiter, long count) {
+    private static String cutAtDelimiter(String text, String delimiter, long count, EvaluationContext context) {
         if (delimiter.isEmpty() || count == 0) {
             return "";
         }
+        var search = new SubstringSearch(delimiter, context);
         int index = count > 0 ? -delimiter.length() : text.length();
         for (long remaining = count; remaining != 0; remaining -= Long.signum(count)) {
             index = count > 0
-                    ? text.indexOf(delimiter, index + delimiter.length())
-                    : text.lastIndexOf(delimiter, index - delimiter.length());
+                    ? search.findNext(text, index + delimiter.length())
+                    : search.findPrevious(text, index - delimiter.length());
             if (index < 0) {
                 return text;
             }
@@ -137,11 +137,12 @@ public final class StringSlicing {
     }
 
     /** In a multi-byte character set MySQL finds delimiters from the left, which matters if they overlap. */
-    private static String keepLastParts(String text, String delimiter, long negativeCount) {
-        long skippedCount = Iterables.size(Splitter.on(delimiter).split(text)) + negativeCount;
+    private static String keepLastParts(String text, String delimiter, long negativeCount, EvaluationContext context) {
+        long skippedCount = new SubstringSearch(delimiter, context).countOccurrences(text) + 1 + negativeCount;
         return skippedCount <= 0
                 ? text
-                : text.substring(cutAtDelimiter(text, delimiter, skippedCount).length() + delimiter.length());
+                : text.substring(
+                        cutAtDelimiter(text, delimiter, skippedCount, context).length() + delimiter.length());
     }
 
     private static String trimLeading(String text, String affix) {

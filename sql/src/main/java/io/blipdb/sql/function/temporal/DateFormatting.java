@@ -77,7 +77,7 @@ public final class DateFormatting {
                 call -> deriveResult(call)
                         .apply(
                                 Operand.asTime(ParameterValue.normalizeIsoDateTime(call.get(0))),
-                                call.asText(1),
+                                asFormat(call),
                                 (time, format, _) -> formatFields(format, ZeroDates.DATE, time, SqlLocale.DEFAULT)));
         registry.define(
                 "get_format",
@@ -97,7 +97,7 @@ public final class DateFormatting {
         return deriveResult(call)
                 .apply(
                         TemporalOperands.asDateFields(date),
-                        call.asText(1),
+                        asFormat(call),
                         asLocale(call),
                         (value, format, locale, _) ->
                                 formatFields(format, value.toLocalDate(), Temporals.getTimeOfDay(value), locale));
@@ -111,6 +111,14 @@ public final class DateFormatting {
                 ? call.getSetting("lc_time_names", SqlLocale.DEFAULT.toString())
                         .mapCached((name, _) -> SqlLocale.forName((String) name))
                 : Operand.asValue(Constant.TRUE).map((_, _) -> SqlLocale.DEFAULT);
+    }
+
+    /** Charges for the longest result of the format. */
+    private static Operand<String> asFormat(Call call) {
+        return call.asText(1).map((format, context) -> {
+            context.reserveValueMemory(call, (long) format.length() * MAX_SPECIFIER_EXPANSION);
+            return format;
+        });
     }
 
     private static Derivation deriveResult(Call call) {

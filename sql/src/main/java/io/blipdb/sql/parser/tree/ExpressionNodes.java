@@ -1,5 +1,6 @@
 package io.blipdb.sql.parser.tree;
 
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.tree.ExpressionNode.AggregateCall;
 import io.blipdb.sql.parser.tree.ExpressionNode.Arithmetic;
 import io.blipdb.sql.parser.tree.ExpressionNode.Between;
@@ -60,6 +61,7 @@ public final class ExpressionNodes {
      * arguments of its function and the keys of its window, so a windowed aggregate is not taken for a grouped one.
      */
     public static List<ExpressionNode> getChildren(ExpressionNode node) {
+        StepCounter.countStep();
         return switch (node) {
             case Literal _,
                     IntroducedLiteral _,

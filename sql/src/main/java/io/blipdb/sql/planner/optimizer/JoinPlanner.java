@@ -1,5 +1,6 @@
 package io.blipdb.sql.planner.optimizer;
 
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.FirstRow;
@@ -183,7 +184,10 @@ final class JoinPlanner {
     private Stream<Step> streamNextSteps(long available, double runCount) {
         return inputs.stream()
                 .filter(input -> mayFollow(input, available))
-                .map(input -> new Step(input, input.planStep(available, Math.clamp(runCount, 1, 1e12))))
+                .map(input -> {
+                    StepCounter.countSteps(1L + conjuncts.size());
+                    return new Step(input, input.planStep(available, Math.clamp(runCount, 1, 1e12)));
+                })
                 .sorted(Comparator.comparingDouble(Step::getScore));
     }
 

@@ -3,6 +3,7 @@ package io.blipdb.sql.planner.query;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.SourceTable;
@@ -45,6 +46,7 @@ record Namespace(List<SourceTable> tables, List<TableColumn> columns) {
 
     /** As in MySQL, a {@code reference} with a database denotes the first match, which may be in a derived table. */
     List<TableColumn> findMatches(ExpressionNode.ColumnReference reference) {
+        StepCounter.countSearch(columns.size());
         TableName qualifier = reference.table() == null ? null : new TableName(reference.database(), reference.table());
         Stream<TableColumn> candidates = qualifier == null
                 ? columns.stream()

@@ -1,6 +1,7 @@
 package io.blipdb.sql.planner.query;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.planner.optimizer.TableColumn;
@@ -23,6 +24,7 @@ record NodeEquivalence(BlockScope scope, boolean ignoresIntroducers) {
 
     /** Compares two parts of a syntax tree. All its nodes are records, so reflection covers every kind of node. */
     boolean areEquivalent(@Nullable Object left, @Nullable Object right) {
+        StepCounter.countStep();
         if (left instanceof ExpressionNode.ColumnReference first
                 && right instanceof ExpressionNode.ColumnReference second) {
             if (!first.name().equalsIgnoreCase(second.name())) {

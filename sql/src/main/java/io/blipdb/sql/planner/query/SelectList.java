@@ -4,6 +4,7 @@ import io.blipdb.sql.binder.JsonTextOperands;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.expression.CaseSelection;
 import io.blipdb.sql.expression.Coercibility;
@@ -233,6 +234,7 @@ final class SelectList {
     }
 
     private int findUniqueItem(ColumnReference reference, IntPredicate matches) {
+        StepCounter.countSearch(nodes.size());
         int[] indexes = IntStream.range(0, nodes.size()).filter(matches).toArray();
         for (int other = 0; other < indexes.length; other++) {
             // The first computed item wins, so only columns can be ambiguous.

@@ -45,7 +45,8 @@ record CreateTemporaryTable(
             context.addNote(ErrorCode.TABLE_EXISTS_ERROR, ErrorCode.TABLE_EXISTS_ERROR.formatMessage(name.name()));
             return;
         }
-        Table table = draftFactory.apply(context).build(null, tables::allocateId);
+        Table table =
+                context.callInterruptibly(() -> draftFactory.apply(context).build(null, tables::allocateId));
         if (existing != null) {
             tables.dropTable(existing);
         }

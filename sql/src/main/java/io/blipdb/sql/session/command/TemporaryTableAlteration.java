@@ -34,8 +34,8 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
     long execute(CommandContext context) {
         context.requireWorkerThread();
         TemporaryTables tables = context.getState().getTemporaryTables();
-        TableDraft draft = TableAlteration.applyActions(
-                source, ConditionalActions.selectActions(actions, source, context), context);
+        TableDraft draft = context.callInterruptibly(() -> TableAlteration.applyActions(
+                source, ConditionalActions.selectActions(actions, source, context), context));
         AutoIncrementSequence sequence = tables.getSequence(source);
         for (AlterAction action : actions) {
             if (action instanceof AlterAction.RenameTo(TableName newName)) {
@@ -45,7 +45,7 @@ record TemporaryTableAlteration(Table source, List<AlterAction> actions, NameRes
                 throw createAutoIncrementError();
             }
         }
-        Table target = draft.build(null, tables::allocateId);
+        Table target = context.callInterruptibly(() -> draft.build(null, tables::allocateId));
         try {
             copyRows(target, tables.getStore(), context);
             tables.addTable(target, sequence);

@@ -18,6 +18,7 @@ import io.blipdb.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
@@ -75,8 +76,8 @@ public final class PlanCache {
     private final StatementPlanner planner;
     private final ShapeCache shapes = new ShapeCache();
 
-    /** One monitor for each key that a worker is planning. */
-    private final Map<Key, Object> planningLocks = new ConcurrentHashMap<>();
+    /** For each key that workers are planning, the end of the last one's turn. Unlike a monitor, it is awaited interruptibly. */
+    private final Map<Key, CompletableFuture<Boolean>> planningLocks = new ConcurrentHashMap<>();
 
     private final Cache<Key, Versions> plans = createCache(
             HeapBudget.PROCESS.getPlanCacheBytes() / 8 * 7,
@@ -221,14 +222,19 @@ public final class PlanCache {
         if (!request.canBlock()) {
             return planOnEventLoop(key, request, planFactory);
         }
-        Object lock = planningLocks.computeIfAbsent(key, _ -> new Object());
+        var turnEnd = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> previousTurnEnd = planningLocks.put(key, turnEnd);
         try {
-            synchronized (lock) {
-                plan = findPlan(key, request);
-                return plan != null ? plan : storePlan(key, planFactory.get(), request);
+            if (previousTurnEnd != null && PlanningControl.CURRENT.isBound()) {
+                PlanningControl.CURRENT.get().awaitOtherPlanning(previousTurnEnd);
+            } else if (previousTurnEnd != null) {
+                previousTurnEnd.join();
             }
+            plan = findPlan(key, request);
+            return plan != null ? plan : storePlan(key, planFactory.get(), request);
         } finally {
-            planningLocks.remove(key, lock);
+            planningLocks.remove(key, turnEnd);
+            turnEnd.complete(true);
         }
     }
 

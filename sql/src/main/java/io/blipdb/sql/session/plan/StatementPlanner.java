@@ -12,6 +12,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.ddl.table.ParsePhaseChecks;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.executor.write.RowEventStatement;
@@ -20,7 +21,6 @@ import io.blipdb.sql.metadata.ShowPlanner;
 import io.blipdb.sql.parser.tree.AccountStatement;
 import io.blipdb.sql.parser.tree.ProgramBody;
 import io.blipdb.sql.parser.tree.Query;
-import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.ReplicaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SessionStatement;
@@ -79,10 +79,21 @@ public final class StatementPlanner {
             PlanningSettings settings,
             List<SqlType> parameterTypes,
             PlanRequest request) {
+        var limits = new PlanningLimits(request);
+        return callOnPlatformThread(() -> {
+            var memory = new PlanningMemory(MemoryAccount.STATEMENT_POOL, tokenCount);
+            return memory.executePlanning(() -> StepCounter.callWithChecks(limits::checkLimits, () -> {
+                Statement syntax = parser.get();
+                limits.applyQueryTimeout(syntax);
+                return createPlan(syntax, ignoredHints, settings, parameterTypes, request, memory);
+            }));
+        });
+    }
+
+    /** {@link PlanningMemory} needs the thread's allocation counter, which only a platform thread has. */
+    private Plan callOnPlatformThread(Supplier<Plan> planFactory) {
         if (Thread.currentThread().isVirtual()) {
-            // PlanningMemory needs the thread's allocation counter, which only a platform thread has.
-            var planning = new FutureTask<>(
-                    () -> planStatement(parser, tokenCount, ignoredHints, settings, parameterTypes, request));
+            var planning = new FutureTask<>(planFactory::get);
             platformExecutor.execute(planning);
             try {
                 return Uninterruptibles.getUninterruptibly(planning);
@@ -91,9 +102,7 @@ public final class StatementPlanner {
                 throw new IllegalStateException(failure);
             }
         }
-        var memory = new PlanningMemory(MemoryAccount.STATEMENT_POOL, tokenCount);
-        return memory.executePlanning(
-                () -> createPlan(parser.get(), ignoredHints, settings, parameterTypes, request, memory));
+        return planFactory.get();
     }
 
     private Plan createPlan(
@@ -138,9 +147,7 @@ public final class StatementPlanner {
                                 || syntax instanceof WriteStatement
                                 || syntax instanceof Statement.ApplyRows
                                 || (syntax instanceof Statement.ProgramQuery query && query.isStrict())),
-                syntax instanceof Query query && query.getFirstBlock() instanceof QueryBody.Select select
-                        ? select.timeoutMillis()
-                        : 0,
+                PlanningLimits.getTimeoutHintMillis(syntax),
                 ignoredHints,
                 request.catalog().getVersion(),
                 request.nowNanos() + (isReusable ? chooseLifetimeNanos() : 0),

@@ -1,6 +1,7 @@
 package io.blipdb.sql.type.json;
 
 import com.google.common.collect.Iterables;
+import io.blipdb.sql.type.ConversionContext;
 import io.blipdb.sql.type.JsonValue;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -47,16 +48,16 @@ public record JsonPath(List<Step> steps) {
     }
 
     /** Returns the values that the path selects. An array step treats any other value as an array of one. */
-    public List<JsonValue> selectValues(JsonValue document) {
-        return selectValues(document, true);
+    public List<JsonValue> selectValues(JsonValue document, ConversionContext context) {
+        return selectValues(document, true, context);
     }
 
     /** Returns the values that the path selects if its array steps apply only to arrays. */
-    public List<JsonValue> selectWithoutWrapping(JsonValue document) {
-        return selectValues(document, false);
+    public List<JsonValue> selectWithoutWrapping(JsonValue document, ConversionContext context) {
+        return selectValues(document, false, context);
     }
 
-    private List<JsonValue> selectValues(JsonValue document, boolean wrapsValues) {
+    private List<JsonValue> selectValues(JsonValue document, boolean wrapsValues, ConversionContext context) {
         List<JsonValue> current = List.of(document);
         boolean followsDescendants = false;
         for (Step step : steps) {
@@ -71,6 +72,7 @@ public record JsonPath(List<Step> steps) {
                     collectChildren(value, step, next);
                 }
             }
+            context.countComparisons(next.size());
             current = next;
             followsDescendants = step instanceof Descendants;
         }

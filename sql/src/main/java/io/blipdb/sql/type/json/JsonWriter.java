@@ -32,6 +32,15 @@ public final class JsonWriter {
         return new JsonWriter(true).writeValue(document, 0).toString();
     }
 
+    /** Returns how much {@link #formatPretty} indents {@code value}, which is nested in {@code depth} containers. */
+    public static long estimateIndentationBytes(JsonValue value, int depth) {
+        long sizeBytes = 2L * depth * (value.getChildren().isEmpty() ? 1 : 2);
+        for (JsonValue child : value.getChildren()) {
+            sizeBytes += estimateIndentationBytes(child, depth + 1);
+        }
+        return sizeBytes;
+    }
+
     /** Returns the content of a JSON string, and the text of any other value. */
     public static String formatUnquoted(JsonValue value) {
         return value instanceof JsonValue.Text text ? text.value() : formatDocument(value);

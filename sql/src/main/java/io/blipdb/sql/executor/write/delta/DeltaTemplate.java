@@ -47,6 +47,9 @@ public final class DeltaTemplate {
                 boundSteps.add(step);
             }
         } catch (SqlException invalidValue) {
+            if (invalidValue.isTransient()) {
+                throw invalidValue;
+            }
             // It is an error only if the guards hold, in which case the ordinary path raises it again.
             return false;
         }

@@ -95,7 +95,9 @@ public final class ColumnWriter {
 
     /** Returns the value to store. NULL for the AUTO_INCREMENT column of a new row is left for its generator. */
     public @Nullable Object convertValue(@Nullable Object value, SqlType type, WriteContext context) {
-        return checkNullability(assigner.assign(value, type, context.getRowNumber(), context.getStatement()), context);
+        Object stored = assigner.assign(value, type, context.getRowNumber(), context.getStatement());
+        context.chargeColumnValue(stored);
+        return checkNullability(stored, context);
     }
 
     /** Returns {@code stored}, or its substitute if it is an invalid NULL. */

@@ -169,6 +169,7 @@ public final class RowRules {
                 row[column.getPosition()] = column.computeDefault(row, context);
             }
         }
+        context.endAssignments();
         for (BoundCheck check : checks) {
             check.verifyRow(row, context);
         }

@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.write.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Ints;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.error.ErrorCode;
@@ -10,6 +11,9 @@ import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.type.JsonValue;
+import io.blipdb.sql.type.Values;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a write statement. */
 public final class WriteContext {
@@ -36,6 +40,8 @@ public final class WriteContext {
     private RowOrigin origin = RowOrigin.UPDATE;
     private long rowNumber = 1;
     private boolean defersNullChecks;
+    private long assignedBytes;
+    private long largestAssignedBytes;
 
     public WriteContext(StatementContext statement, boolean ignore) {
         this.statement = statement;
@@ -57,6 +63,28 @@ public final class WriteContext {
     public void startRow(RowOrigin newOrigin, long newRowNumber) {
         origin = newOrigin;
         rowNumber = newRowNumber;
+        endAssignments();
+    }
+
+    /**
+     * Charges for a value of the current row before that is encoded, because one large value can fill many columns. Reading or
+     * computing the largest has been charged.
+     */
+    void chargeColumnValue(@Nullable Object value) {
+        long sizeBytes = Values.estimateLargeSizeBytes(value);
+        if (sizeBytes > 0) {
+            // The estimate of a document is mostly that of its nodes, which are far smaller when they are encoded.
+            sizeBytes /= value instanceof JsonValue ? StatementContext.VALUE_COPY_COUNT : 1;
+            assignedBytes += sizeBytes;
+            largestAssignedBytes = Math.max(largestAssignedBytes, sizeBytes);
+            statement.chargeStoredRow(Ints.saturatedCast(assignedBytes - largestAssignedBytes));
+        }
+    }
+
+    /** Makes the next {@link #chargeColumnValue} belong to another row. */
+    void endAssignments() {
+        assignedBytes = 0;
+        largestAssignedBytes = 0;
     }
 
     /** While this is set, a NOT NULL column takes NULL, which a BEFORE trigger may still replace. */
