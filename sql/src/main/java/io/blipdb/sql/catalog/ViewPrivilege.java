@@ -2,6 +2,8 @@ package io.blipdb.sql.catalog;
 
 import io.blipdb.sql.account.Account;
 import io.blipdb.sql.account.Accounts;
+import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.error.ErrorCode;
@@ -23,6 +25,19 @@ public record ViewPrivilege(View view, RequiredPrivilege required) {
 
     /** Throws error 1356 if the privilege is missing. With a null {@code invoker}, only a definer is checked. */
     public void check(Accounts accounts, @Nullable Account invoker) {
+        if (invoker != null && !view.invokerSecurity() && accounts.findAccount(view.definer()) == null) {
+            // As in MySQL, only an administrator learns the definer's name.
+            throw invoker.hasPrivilege(Privilege.SUPER, PrivilegeScope.GLOBAL)
+                    ? new SqlException(
+                            ErrorCode.NO_SUCH_USER,
+                            view.definer().user(),
+                            view.definer().host())
+                    : new SqlException(
+                            ErrorCode.ACCESS_DENIED_ERROR,
+                            invoker.name().user(),
+                            invoker.name().host(),
+                            "YES");
+        }
         boolean isHeld =
                 view.invokerSecurity() ? invoker == null || invoker.hasPrivilege(required) : isHeldByDefiner(accounts);
         if (!isHeld) {

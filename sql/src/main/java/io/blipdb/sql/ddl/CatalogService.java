@@ -19,12 +19,12 @@ import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.ddl.online.NodeLoadProbe;
 import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
-import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.executor.ExecutableStatement.Kind;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.parser.tree.AccountStatement;
+import io.blipdb.sql.parser.tree.ProgramDefinition;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
@@ -154,9 +154,10 @@ public final class CatalogService implements AutoCloseable {
                 long initialVersion = manager.getLocalCatalogVersion();
                 action.accept(statement, definition);
                 if (!context.isFromSource()
+                        && !onlyAddsRoutine(statement)
                         && (statement instanceof AccountStatement
                                 || CatalogPropagation.mayHaveChangedPrivileges(manager, initialVersion))) {
-                    awaitMembers(definition);
+                    CatalogPropagation.awaitMembers(manager, context.getSession()::sleep);
                 }
             }
         };
@@ -183,15 +184,9 @@ public final class CatalogService implements AutoCloseable {
         recovery.close();
     }
 
-    /** Returns once every member of the view has applied the committed statement of {@code context}, or has been evicted. */
-    private static void awaitMembers(DefinitionContext context) {
-        if (!CatalogPropagation.tryAwaitMembers(
-                context.transactions().manager(), context.session().getSession()::sleep)) {
-            // An error would tell the client that the statement had no effect.
-            context.session()
-                    .addWarning(
-                            ErrorCode.QUERY_INTERRUPTED,
-                            "The statement has committed, but was interrupted before every node had applied it");
-        }
+    /** A node that lacks the routine, or its creator's privileges on it, plans again after a read barrier. */
+    private static boolean onlyAddsRoutine(Object statement) {
+        return statement instanceof SchemaStatement.DefineProgram(ProgramDefinition.CreateRoutine create)
+                && create.ifExists() != SchemaStatement.ExistingTableAction.REPLACE;
     }
 }

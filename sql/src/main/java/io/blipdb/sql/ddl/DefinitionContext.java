@@ -133,6 +133,14 @@ record DefinitionContext(
         }
     }
 
+    /** Checks that the session may alter or drop a routine or view of {@code definer}, which need not exist. */
+    void checkDefinerManageable(CatalogEditor editor, AccountName definer) {
+        Account account = editor.findAccount(definer);
+        if (account != null) {
+            checkManageable(editor, account);
+        }
+    }
+
     void setAffectedRowCount(long rowCount) {
         sink.setUpdateResult(rowCount, rowCount, 0, "");
     }

@@ -123,6 +123,9 @@ final class ProgramStatements {
             }
             if (exists) {
                 authorizeChange(routine.kind(), statement.name(), context);
+                context.checkDefinerManageable(
+                        editor,
+                        catalog.getRoutine(routine.kind(), name).origin().definer());
             }
             checkReplicable(routine, editor, context);
 
@@ -198,9 +201,14 @@ final class ProgramStatements {
         QualifiedName name = authorizeChange(statement.kind(), statement.name(), context);
         context.executeEdit(editor -> {
             Routine routine = editor.getOriginalCatalog().getRoutine(statement.kind(), name);
+            context.checkDefinerManageable(editor, routine.origin().definer());
             Routine altered = routine.withCharacteristics(
                     statement.characteristics(),
                     context.session().getStatementTime().getEpochSecond());
+            if (routine.invokerSecurity() && !altered.invokerSecurity()) {
+                // Unlike in MySQL: the body would gain the privileges of an account that never lent them.
+                var _ = context.authorizeDefiner(routine.origin().definer(), editor);
+            }
             if (statement.characteristics().dataAccess() != null) {
                 checkReplicable(altered, editor, context);
             }
@@ -216,6 +224,7 @@ final class ProgramStatements {
                     ? catalog.findRoutine(statement.kind(), name)
                     : catalog.getRoutine(statement.kind(), name);
             if (routine != null) {
+                context.checkDefinerManageable(editor, routine.origin().definer());
                 editor.removeRoutine(routine);
             }
             return routine != null;

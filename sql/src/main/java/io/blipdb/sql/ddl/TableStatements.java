@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.AutoIncrementCounter;
 import io.blipdb.sql.catalog.Catalog;
@@ -149,6 +151,10 @@ final class TableStatements {
             }
             List<QualifiedName> existing =
                     names.stream().filter(name -> editor.findView(name) != null).toList();
+            for (QualifiedName name : existing) {
+                context.checkDefinerManageable(
+                        editor, requireNonNull(editor.findView(name)).definer());
+            }
             existing.forEach(editor::removeView);
             return existing;
         });

@@ -92,9 +92,12 @@ final class UserStatements {
     }
 
     static void alterUsers(AccountStatement.AlterUser statement, DefinitionContext context) {
+        List<UserSpecification> users = statement.isSetPassword()
+                ? List.of(bindLoginAccount(statement.users().getFirst(), context))
+                : statement.users();
         boolean changesOwnPassword = statement.options().equals(AccountOptions.NONE)
                 && statement.defaultRoles().isEmpty()
-                && statement.users().stream()
+                && users.stream()
                         .allMatch(user -> user.plugin() == null
                                 && user.oldPassword() == AccountStatement.OldPassword.UNCHANGED
                                 && context.resolveAccount(user.user())
@@ -107,7 +110,7 @@ final class UserStatements {
                 statement.ifExists() ? ErrorCode.USER_DOES_NOT_EXIST : null,
                 context,
                 (editor, skippedNames) -> {
-                    for (UserSpecification user : statement.users()) {
+                    for (UserSpecification user : users) {
                         findManagedAccount(editor, context, user.user(), skippedNames)
                                 .filter(account -> !(statement.ifExists() && hasOtherKind(account, false, context)))
                                 .ifPresent(account -> {
@@ -117,6 +120,18 @@ final class UserStatements {
                                 });
                     }
                 });
+    }
+
+    private static UserSpecification bindLoginAccount(UserSpecification user, DefinitionContext context) {
+        AccountName name = context.session().getSessionMetadata().getLoginAccountName();
+        return user.user() != null
+                ? user
+                : new UserSpecification(
+                        new UserName(name.user(), name.host()),
+                        user.plugin(),
+                        user.password(),
+                        user.passwordHash(),
+                        user.oldPassword());
     }
 
     static void dropUsers(AccountStatement.DropUser statement, DefinitionContext context) {

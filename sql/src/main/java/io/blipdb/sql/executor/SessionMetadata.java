@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -108,6 +109,9 @@ public interface SessionMetadata {
     /** Returns the row of SHOW REPLICA STATUS, or null unless a source is configured. */
     @Nullable
     Object @Nullable [] findReplicaStatus(List<String> columnNames);
+
+    /** Returns the name of the account that has logged in, also within a definer's program. */
+    AccountName getLoginAccountName();
 
     /** Returns the authenticated account with its current privileges. */
     Account getAccount();

@@ -46,7 +46,8 @@ final class AccountParser {
                 && tokens.acceptSequence("DEFAULT", "ROLE")) {
             return new AccountStatement.SetDefaultRoles(RoleParser.parseSelection(tokens), List.of(first));
         }
-        return new AlterUser(users, parseDefaultRoles(tokens), ifExists, AccountOptionParser.parseOptions(tokens));
+        return new AlterUser(
+                users, parseDefaultRoles(tokens), ifExists, AccountOptionParser.parseOptions(tokens), false);
     }
 
     static AlterUser parseSetPassword(TokenCursor tokens) {
@@ -55,7 +56,7 @@ final class AccountParser {
         tokens.expect("=");
         UserSpecification specification =
                 new UserSpecification(user, null, parsePassword(tokens), null, parseRetention(tokens));
-        return new AlterUser(List.of(specification), List.of(), false, AccountOptions.NONE);
+        return new AlterUser(List.of(specification), List.of(), false, AccountOptions.NONE, true);
     }
 
     static AccountStatement parseGrant(TokenCursor tokens) {

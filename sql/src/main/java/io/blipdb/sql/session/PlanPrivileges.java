@@ -6,6 +6,7 @@ import io.blipdb.sql.account.Account;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Routine;
 import io.blipdb.sql.catalog.ViewPrivilege;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -25,6 +26,7 @@ final class PlanPrivileges {
                 && hasChanged(plan.descriptorKeys(), session, plan.catalogVersion(), latestCatalog.getVersion())) {
             // Grants refer to names. One that is newer than the snapshot may be meant only for the new definition.
             Catalog snapshotCatalog = session.getEngine().getLocalCatalog().getAtSnapshot(transaction);
+            checkProcedureIsCurrent(plan, session, snapshotCatalog, latestCatalog);
             try {
                 checkInCatalog(plan, session.getAccount(snapshotCatalog), snapshotCatalog);
             } catch (SqlException denial) {
@@ -51,6 +53,24 @@ final class PlanPrivileges {
         AccessControl.checkPrivileges(account, plan.requiredPrivileges());
         for (ViewPrivilege privilege : plan.viewPrivileges()) {
             privilege.check(catalog.getAccounts(), account);
+        }
+    }
+
+    /**
+     * A procedure can outlast the transaction that calls it, so no certification would stop one that was dropped or changed.
+     * An autocommit statement has taken its snapshot after it started.
+     */
+    private static void checkProcedureIsCurrent(
+            Plan plan, Session session, Catalog snapshotCatalog, Catalog latestCatalog) {
+        if (!plan.isCall() || session.getState().getTransaction().isAutocommitted()) {
+            return;
+        }
+        for (Routine routine : snapshotCatalog.getRoutines()) {
+            byte[] routineKey = CatalogKeys.encodeRoutineKey(routine.kind(), routine.name());
+            if (plan.descriptorKeys().stream().anyMatch(key -> Arrays.equals(key, routineKey))
+                    && !routine.equals(latestCatalog.findRoutine(routine.kind(), routine.name()))) {
+                throw new SqlException(ErrorCode.TABLE_DEF_CHANGED);
+            }
         }
     }
 

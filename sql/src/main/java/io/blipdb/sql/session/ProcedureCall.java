@@ -46,6 +46,10 @@ final class ProcedureCall extends ForwardingClient {
 
     private final Session session;
     private final StatementRequest request;
+
+    /** What the process list shows for a segment. The request may go on with other statements, which can hold passwords. */
+    private final RequestText callText;
+
     private final MemoryAccount rowMemory = new MemoryAccount();
 
     /** A segment counts the stack by itself. */
@@ -80,6 +84,7 @@ final class ProcedureCall extends ForwardingClient {
         super(session.getClient());
         this.session = session;
         this.request = request;
+        callText = RequestText.ofDecoded(request.getText());
         this.isInterrupted = isInterrupted;
         this.hasCommitted = hasCommitted;
         session.setCall(this);
@@ -301,7 +306,7 @@ final class ProcedureCall extends ForwardingClient {
 
     private void startSegment(CallPosition position, boolean usesTransaction, boolean forcesAutocommit) {
         session.getState().getTransaction().setAutocommitForced(forcesAutocommit);
-        startStep(CallStep.ofSegment(position, usesTransaction), request.getRequestText(), request.getOffset());
+        startStep(CallStep.ofSegment(position, usesTransaction), callText, 0);
     }
 
     private void startStandalone(CallPosition position) {

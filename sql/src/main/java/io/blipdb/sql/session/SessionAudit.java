@@ -84,7 +84,7 @@ final class SessionAudit {
         }
     }
 
-    /** Follows planning, each time. Returns what the statement has to await before it has any effect, or null. */
+    /** Follows planning and precedes execution, each time. Returns what the statement has to await before it has any effect, or null. */
     @Nullable
     CompletableFuture<?> recordStatement(StatementRequest request) {
         if (log == null) {

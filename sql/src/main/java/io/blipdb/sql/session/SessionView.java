@@ -244,6 +244,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     }
 
     @Override
+    public AccountName getLoginAccountName() {
+        return session.getAccountIdentity().name();
+    }
+
+    @Override
     public Account getAccount() {
         return context.getAccount();
     }

@@ -20,6 +20,7 @@ import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** What each {@link StatementStep} does. {@link StatementExecution} decides when, and on which thread. */
@@ -318,10 +319,21 @@ final class StatementPipeline {
                 request.getPlan().workHistory(), request.getPlan().usesTransaction());
         // The confirmation of the login may have found the password expired since the statement was planned.
         PasswordSandbox.checkPlan(session, request.getPlan());
+        awaitAuditRecord();
         attempt.execute();
         PasswordSandbox.finishStatement(session, request.getPlan());
         control.recordCompletion();
         return null;
+    }
+
+    /** The read barrier may have brought a change of the audited users since the statement was planned. */
+    private void awaitAuditRecord() {
+        var _ = session.getEngine().getLocalCatalog().getLatest(control.canBlock());
+        CompletableFuture<?> auditRecord = session.getAudit().recordStatement(request);
+        if (auditRecord != null && auditRecord.state() != Future.State.SUCCESS) {
+            control.requireWorkerThread();
+            control.awaitCompletion(auditRecord);
+        }
     }
 
     private @Nullable CompletableFuture<?> commit() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,33 @@ class ActivityTablesTest {
         waiter.execute("COMMIT");
         assertThat(connection.query("SELECT * FROM information_schema.innodb_trx"))
                 .isEmpty();
+    }
+
+    @Test
+    @Timeout(60)
+    void waitingCallDoesNotShowTheLaterStatementsOfItsRequest() throws InterruptedException {
+        connection.execute("CREATE USER clerk");
+        connection.execute("""
+                CREATE PROCEDURE migrate() BEGIN
+                  CREATE TABLE history (id INT);
+                  UPDATE seat SET buyer = 'x' WHERE id = 1;
+                END""");
+        TestConnection holder = database.connect();
+        TestConnection caller = database.connect();
+        holder.execute("BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE");
+        var request = CompletableFuture.runAsync(
+                () -> caller.execute("DO 1; CALL migrate(); ALTER USER clerk IDENTIFIED BY 'secret'"));
+        String query =
+                "SELECT info FROM information_schema.processlist WHERE state = 'waiting for row lock' AND info LIKE '%migrate%'";
+        while (connection.query(query).isEmpty()) {
+            Thread.sleep(5);
+        }
+
+        List<String> texts = connection.query(query + " UNION SELECT trx_query FROM information_schema.innodb_trx");
+        holder.execute("COMMIT");
+        request.join();
+
+        assertThat(texts).contains("CALL migrate()").noneMatch(text -> text.contains("secret"));
     }
 
     @Test

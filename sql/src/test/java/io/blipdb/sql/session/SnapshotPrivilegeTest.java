@@ -35,7 +35,7 @@ class SnapshotPrivilegeTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             REVOKE SELECT ON card FROM owner | report | 1356
-            DROP USER owner | report | 1356
+            DROP USER owner | report | 1045
             CREATE OR REPLACE VIEW summary AS SELECT id FROM card; GRANT SELECT ON summary TO app | summary | 1412
             RENAME TABLE card TO old, sanitized TO card; GRANT SELECT ON card TO app | card | 1412
             RENAME TABLE card TO old, sanitized TO card; GRANT SELECT ON summary TO app | summary | 1412

@@ -36,6 +36,7 @@ class CurrentPrivilegesTest {
                 "GRANT SELECT, DELETE ON d.* TO clerk, owner",
                 "GRANT INSERT ON d.* TO seller",
                 "GRANT seller TO clerk",
+                "CREATE PROCEDURE d.p() DO 1",
                 "CREATE DEFINER = owner VIEW d.v AS SELECT * FROM d.t");
         clerk = cluster.openConnection(LAGGING_NODE_ID, "clerk");
         execute(clerk, "SET ROLE seller");
@@ -81,10 +82,44 @@ class CurrentPrivilegesTest {
                 "RENAME TABLE d.v TO d.w",
                 "DROP VIEW d.v",
                 "DROP DATABASE d",
+                "DROP PROCEDURE d.p",
+                "CREATE OR REPLACE PROCEDURE d.p() DO 2",
+                "SET GLOBAL blipdb_audit_users = 'clerk'",
                 "FLUSH TABLES WITH READ LOCK"
             })
     void changeThatLaterStatementsCheckLocallyWaitsForEveryNode(String change) {
         executeWhileNodeLags(change);
+    }
+
+    @Test
+    void newRoutineWaitsForNoNodeAndIsUsableOnEach() {
+        execute(administrator, "GRANT CREATE ROUTINE ON d.* TO clerk");
+        SimulatedConnection creator = cluster.openConnection(1, "clerk");
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        CompletableFuture<Response> creation =
+                cluster.submitUntilCatalogChanges(creator, 1, "CREATE PROCEDURE d.added() DO 1");
+        boolean hasReturned = cluster.waitInRealTime(creation::isDone);
+        CompletableFuture<Response> call = cluster.startStatement(clerk, "CALL d.added()");
+        resume.run();
+
+        assertThat(hasReturned).isTrue();
+        assertThat(cluster.awaitResult(creation).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"REVOKE DELETE ON d.* FROM clerk", "DROP VIEW d.v", "SET GLOBAL blipdb_audit_users = 'clerk'"})
+    void killedWaitForANodeClosesTheConnection(String change) {
+        SimulatedConnection other = cluster.openConnection(1);
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        CompletableFuture<Response> outcome = cluster.submitUntilCatalogChanges(administrator, 1, change);
+
+        execute(other, "KILL QUERY " + administrator.getSession().getId());
+
+        assertThat(cluster.waitInRealTime(outcome::isDone)).isTrue();
+        assertThat(outcome.join().errorNumber()).isEqualTo(Response.CONNECTION_CLOSED);
+        resume.run();
     }
 
     @Test

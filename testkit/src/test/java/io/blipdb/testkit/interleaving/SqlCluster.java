@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.lock.LockManager;
+import io.blipdb.sql.account.SecretCipher;
+import io.blipdb.sql.audit.AuditSinks;
 import io.blipdb.sql.ddl.CatalogService;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
 import io.blipdb.sql.session.Client;
@@ -38,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three simulated nodes with the SQL layer on top, on the thread that creates them. Schema changes and id
@@ -71,6 +74,12 @@ final class SqlCluster implements AutoCloseable {
     }
 
     SqlCluster(long seed, UnaryOperator<Variant> variantDecorator, Duration evictionTimeout) {
+        this(seed, variantDecorator, evictionTimeout, null);
+    }
+
+    /** All nodes write their audit records to {@code audit}. */
+    SqlCluster(
+            long seed, UnaryOperator<Variant> variantDecorator, Duration evictionTimeout, @Nullable AuditSinks audit) {
         this.evictionTimeout = evictionTimeout;
         scheduler = new Scheduler(seed);
         Variant variant = variantDecorator.apply(new ThreadSafeBroadcasts(scheduler));
@@ -80,7 +89,14 @@ final class SqlCluster implements AutoCloseable {
         Progress.awaitCondition(scheduler, "the cluster has formed", cluster::areAllPrimary, cluster);
         for (SimulatedNode node : cluster.getNodes()) {
             var options = new SqlEngineOptions(
-                    node.toString(), "", 2, Duration.ofHours(1), Path.of(System.getProperty("java.io.tmpdir")));
+                    node.toString(),
+                    "",
+                    2,
+                    Duration.ofHours(1),
+                    Path.of(System.getProperty("java.io.tmpdir")),
+                    new SecretCipher("test"),
+                    null,
+                    audit);
             engines.add(new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of));
         }
     }

@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.edit;
 
+import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.time.Duration;
@@ -19,6 +20,18 @@ public final class CatalogPropagation {
     public static boolean mayHaveChangedPrivileges(TransactionManager manager, long catalogVersion) {
         List<byte[]> keys = manager.findChangedCatalogKeys(catalogVersion, manager.getLocalCatalogVersion());
         return keys == null || keys.stream().anyMatch(CatalogKeys::affectsPrivileges);
+    }
+
+    /**
+     * Follows a statement that has committed. If {@code sleeper} ends the wait, the client's connection closes: an error would
+     * deny the commit, and success would promise that the change is in force.
+     */
+    public static void awaitMembers(TransactionManager manager, Predicate<Duration> sleeper) {
+        if (!tryAwaitMembers(manager, sleeper)) {
+            throw new TransactionException(
+                    TransactionException.Reason.OUTCOME_UNKNOWN,
+                    "The statement has committed, but was interrupted before every node had applied it");
+        }
     }
 
     /** Waits for the members to apply the local catalog. Returns false as soon as {@code sleeper} does. */

@@ -68,9 +68,17 @@ public sealed interface AccountStatement extends Statement {
             @Nullable UserName roleAdmin)
             implements AccountStatement {}
 
-    /** ALTER USER or SET PASSWORD. It grants {@code defaultRoles} like CREATE USER, from which pt-show-grants derives it. */
+    /**
+     * ALTER USER or SET PASSWORD. It grants {@code defaultRoles} like CREATE USER, from which pt-show-grants derives it.
+     *
+     * @param isSetPassword whether CURRENT_USER is the account that has logged in, even within a definer's program
+     */
     record AlterUser(
-            List<UserSpecification> users, List<UserName> defaultRoles, boolean ifExists, AccountOptions options)
+            List<UserSpecification> users,
+            List<UserName> defaultRoles,
+            boolean ifExists,
+            AccountOptions options,
+            boolean isSetPassword)
             implements AccountStatement {}
 
     record DropUser(List<UserName> users, boolean ifExists, boolean isRole) implements AccountStatement {}

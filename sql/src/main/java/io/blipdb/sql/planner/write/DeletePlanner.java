@@ -39,6 +39,9 @@ final class DeletePlanner {
         List<Target> targets = sources.stream()
                 .map(source -> {
                     TableWriter writer = TargetTables.markTarget(source, Privilege.DELETE, planner, context);
+                    if (!delete.targets().isEmpty() && source.getView() == null) {
+                        TargetTables.requireColumnRead(writer.getTable(), List.of(), context);
+                    }
                     return new Target(
                             TargetTables.getSlots(source),
                             writer,

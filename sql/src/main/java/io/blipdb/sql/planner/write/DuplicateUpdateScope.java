@@ -216,6 +216,8 @@ final class DuplicateUpdateScope implements Scope {
     }
 
     private Expression bindInsertedColumn(int position) {
+        TargetTables.requireColumnRead(
+                table, List.of(table.getColumns().get(position).name()), context);
         return AttachedRow.INSERTED.bindColumn(
                 position, table.getColumns().get(position).type());
     }

@@ -49,6 +49,13 @@ final class TargetTables {
         return writer;
     }
 
+    /** Requires SELECT where MySQL does although no stored value is read. Without {@code columnNames}, any column suffices. */
+    static void requireColumnRead(Table table, List<String> columnNames, PlanningContext context) {
+        if (!table.isTemporary()) {
+            context.requireColumnPrivileges(table.getQualifiedName(), () -> columnNames);
+        }
+    }
+
     static SqlException createViewError() {
         return SqlException.unsupported(
                 "writing to a system table, a joined view, or a view that combines rows or has a subquery");

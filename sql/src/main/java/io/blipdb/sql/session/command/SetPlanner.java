@@ -68,7 +68,7 @@ final class SetPlanner {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
             try {
-                context.getGlobalVariables().assignValues(changes.global());
+                context.getGlobalVariables().assignValues(changes.global(), context.getSession()::sleep);
                 return;
             } catch (PendingChangeException _) {
                 if (stopwatch.elapsed().toSeconds()
@@ -116,7 +116,8 @@ final class SetPlanner {
         planning.requirePrivilege(RequiredPrivilege.ofGlobal(Privilege.SUPER));
         return SessionCommand.ofLocal(context -> {
             context.requireWorkerThread();
-            if (!context.getGlobalVariables().resetValues(reset.name()) && reset.name() != null) {
+            if (!context.getGlobalVariables().resetValues(reset.name(), context.getSession()::sleep)
+                    && reset.name() != null) {
                 if (!reset.ifExists()) {
                     throw new SqlException(ErrorCode.VAR_DOES_NOT_EXIST, reset.name());
                 }

@@ -205,7 +205,7 @@ final class SessionPlanningContext implements PlanningContext {
 
     @Override
     public void requireViewPrivilege(ViewPrivilege privilege) {
-        PlanningContext.super.requireViewPrivilege(privilege);
+        privilege.check(getCatalog().getAccounts(), request.account());
         viewPrivileges.add(privilege);
     }
 

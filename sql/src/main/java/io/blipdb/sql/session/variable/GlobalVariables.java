@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.binlog.BinaryLog;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.error.SqlException;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,8 +79,8 @@ public final class GlobalVariables {
         }
     }
 
-    /** Executes the {@code assignments} of one statement, blocking for its commit. */
-    public void assignValues(List<Assignment> assignments) {
+    /** Executes the {@code assignments} of one statement, blocking for its commit. {@code sleeper} returns false once it is interrupted. */
+    public void assignValues(List<Assignment> assignments, Predicate<Duration> sleeper) {
         Map<String, Optional<String>> texts = new LinkedHashMap<>();
         for (Assignment assignment : assignments) {
             if (assignment.persists() || !NODE_VARIABLES.contains(assignment.variable())) {
@@ -86,7 +88,7 @@ public final class GlobalVariables {
             }
         }
         if (!texts.isEmpty()) {
-            storeTexts(_ -> texts);
+            storeTexts(_ -> texts, sleeper);
         }
         for (Assignment assignment : assignments) {
             if (NODE_VARIABLES.contains(assignment.variable()) && !(assignment.persists() && assignment.isReset())) {
@@ -96,13 +98,15 @@ public final class GlobalVariables {
     }
 
     /** Executes RESET PERSIST of the variable {@code name}, or of all if that is null. Returns whether any was stored. */
-    public boolean resetValues(@Nullable String name) {
-        return storeTexts(stored -> Maps.toMap(
-                Sets.filter(
-                        stored.keySet(),
-                        candidate -> (name == null || candidate.equalsIgnoreCase(name))
-                                && !BinaryLog.MANAGED_VARIABLES.contains(candidate)),
-                _ -> Optional.empty()));
+    public boolean resetValues(@Nullable String name, Predicate<Duration> sleeper) {
+        return storeTexts(
+                stored -> Maps.toMap(
+                        Sets.filter(
+                                stored.keySet(),
+                                candidate -> (name == null || candidate.equalsIgnoreCase(name))
+                                        && !BinaryLog.MANAGED_VARIABLES.contains(candidate)),
+                        _ -> Optional.empty()),
+                sleeper);
     }
 
     private synchronized void assignOnNode(Assignment assignment) {
@@ -134,8 +138,9 @@ public final class GlobalVariables {
 
     /** {@code change} maps the stored texts to the new ones, of which an empty one is removed. */
     @CanIgnoreReturnValue
-    private boolean storeTexts(Function<Map<String, String>, Map<String, Optional<String>>> change) {
-        boolean hasChanges = catalogs.executeEdit(editor -> {
+    private boolean storeTexts(
+            Function<Map<String, String>, Map<String, Optional<String>>> change, Predicate<Duration> sleeper) {
+        Set<String> changedNames = catalogs.executeEdit(editor -> {
             Catalog catalog = editor.getOriginalCatalog();
             Map<String, Optional<String>> texts = change.apply(catalog.getGlobalVariables());
             texts.forEach((name, text) -> {
@@ -155,12 +160,17 @@ public final class GlobalVariables {
                 // A node that has not applied this edit yet still admits commits.
                 catalog.getTables().forEach(editor::fenceWriters);
             }
-            return !texts.isEmpty();
+            return Set.copyOf(texts.keySet());
         });
         Catalog catalog = catalogs.cache().getLocalCatalog();
         applyCatalog(catalog);
-        awaitPropagation(catalog.getVersion());
-        return hasChanges;
+        if (changedNames.contains(SystemVariable.BLIPDB_AUDIT_USERS.getName())) {
+            // A node decides from its local catalog whether to record a statement, as it does for privileges.
+            CatalogPropagation.awaitMembers(catalogs.manager(), sleeper);
+        } else {
+            awaitPropagation(catalog.getVersion());
+        }
+        return !changedNames.isEmpty();
     }
 
     private static boolean changesReadOnly(Map<String, Optional<String>> texts, Catalog catalog) {
