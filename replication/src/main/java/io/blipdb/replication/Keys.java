@@ -74,4 +74,9 @@ public final class Keys {
         }
         return getKeyspaceEnd(getKeyspaceId(prefix));
     }
+
+    /** Returns {@code key}, or its prefix of {@code maxBytes} if it is longer. */
+    public static byte[] truncateKey(byte[] key, int maxBytes) {
+        return key.length <= maxBytes ? key : Arrays.copyOf(key, maxBytes);
+    }
 }

@@ -49,11 +49,12 @@ public final class Certifier {
     /** {@code lockedAccess}, if present, conflicts with another transaction's lock, and so fails the writeset. */
     public Verdict certifyWriteset(long seqno, Writeset writeset, @Nullable Access lockedAccess, MutationBatch batch) {
         CommitTag tag = writeset.tag();
+        var search = new ConflictSearch(window);
         Verdict verdict = tag == null || channels.admitsCommit(tag)
-                ? checkAccesses(writeset, lockedAccess, batch)
+                ? checkAccesses(writeset, lockedAccess, search, batch)
                 : Verdict.FENCED;
         if (verdict.outcome() == Verdict.Outcome.COMMITTED) {
-            verdict = applyWriteset(seqno, writeset, batch);
+            verdict = applyWriteset(seqno, writeset, search, batch);
         }
         if (tag != null && verdict.outcome() == Verdict.Outcome.COMMITTED) {
             channels.recordCommit(tag);
@@ -128,14 +129,15 @@ public final class Certifier {
         return certifier;
     }
 
-    private Verdict checkAccesses(Writeset writeset, @Nullable Access lockedAccess, MutationBatch batch) {
+    private Verdict checkAccesses(
+            Writeset writeset, @Nullable Access lockedAccess, ConflictSearch search, MutationBatch batch) {
         if (lockedAccess != null) {
             return new Verdict(Verdict.Outcome.CONFLICT, lockedAccess);
         }
         long lastSeenSeqno = writeset.lastSeenSeqno();
         ChainHeader chain = writeset.chain();
         Access conflict =
-                writeset.findAccess(access -> !chain.coversAccess(access) && window.hasConflict(access, lastSeenSeqno));
+                writeset.findAccess(access -> !chain.coversAccess(access) && search.hasConflict(access, lastSeenSeqno));
         if (conflict == null && !chain.isEmpty()) {
             conflict = chain.findMismatch(batch);
         }
@@ -148,12 +150,12 @@ public final class Certifier {
                 : Verdict.TOO_OLD;
     }
 
-    private Verdict applyWriteset(long seqno, Writeset writeset, MutationBatch batch) {
+    private Verdict applyWriteset(long seqno, Writeset writeset, ConflictSearch search, MutationBatch batch) {
         List<Mutation> deltaResults = new ArrayList<>();
         List<Supplier<Mutation>> oversizedResults = new ArrayList<>();
         long remainingBytes = GuardedDelta.computeMaxResultBytes(writeset.deltas());
         for (GuardedDelta delta : writeset.deltas()) {
-            Supplier<byte @Nullable []> evaluation = prepareEvaluation(delta, batch);
+            Supplier<byte @Nullable []> evaluation = prepareEvaluation(delta, search, batch);
             byte[] value = evaluation.get();
             remainingBytes -= value == null ? 0 : value.length;
             if (value == null || (remainingBytes < 0 && clusterVersion >= VersionRange.VERSION_4)) {
@@ -178,15 +180,16 @@ public final class Certifier {
             addMutations(seqno, List.of(result.get()), batch);
             batch.releaseMutations();
         }
-        LockHistory.recordLocks(writeset.accesses(), seqno, batch);
+        LockHistory.recordLocks(writeset.accesses(), seqno, clusterVersion, batch);
         window.addWriteset(seqno, writeset.accesses());
         return Verdict.COMMITTED;
     }
 
     /** The result evaluates {@code delta} on its row as it is now, at any time before {@code batch} ends. */
-    private Supplier<byte @Nullable []> prepareEvaluation(GuardedDelta delta, MutationBatch batch) {
+    private Supplier<byte @Nullable []> prepareEvaluation(
+            GuardedDelta delta, ConflictSearch search, MutationBatch batch) {
         Access read = Access.ofKey(AccessKind.READ, delta.key(), ColumnMask.ALL);
-        if (window.coversAccess(read, delta.baseSeqno()) && !window.hasConflict(read, delta.baseSeqno())) {
+        if (window.coversAccess(read, delta.baseSeqno()) && !search.hasConflict(read, delta.baseSeqno())) {
             return delta::result;
         }
         Supplier<byte @Nullable []> row = batch.locateCurrentValue(delta.key());

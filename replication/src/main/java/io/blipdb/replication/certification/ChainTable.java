@@ -3,6 +3,7 @@ package io.blipdb.replication.certification;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hash chains of accesses, latest first, in primitive arrays. Nodes are immutable, so readers need no lock. Each node
@@ -93,11 +94,15 @@ final class ChainTable {
     /**
      * Returns the seqno of an access in the chain after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT.
      */
-    long findConflict(int hash, long interval, Access probe, long sinceSeqno) {
+    long findConflict(
+            int hash, long interval, Access probe, long sinceSeqno, ConflictSearch.@Nullable StepCounter steps) {
         long minLink = getMinLink(sinceSeqno);
         long link = readHead(hash);
         long[][] chunks = nodeChunks;
         while (link >= minLink) {
+            if (steps != null) {
+                steps.count++;
+            }
             long[] words = getWords(chunks, link);
             int offset = getOffset(link);
             long identity = words[offset + IDENTITY_WORD];

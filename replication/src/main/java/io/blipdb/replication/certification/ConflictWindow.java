@@ -82,9 +82,13 @@ public final class ConflictWindow {
 
     /** Returns the seqno of a writeset after {@code sinceSeqno} that fails {@code access}, or NO_CONFLICT. */
     public long findConflict(Access access, long sinceSeqno) {
+        return findConflict(access, sinceSeqno, null);
+    }
+
+    long findConflict(Access access, long sinceSeqno, ConflictSearch.@Nullable StepCounter steps) {
         long retainedSinceSeqno = Math.max(sinceSeqno, purgedSeqno);
         for (PrefixIndex index : indexes) {
-            long seqno = index.findConflict(access, retainedSinceSeqno);
+            long seqno = index.findConflict(access, retainedSinceSeqno, steps);
             if (seqno != NO_CONFLICT || index.getFirstSeqno() <= retainedSinceSeqno) {
                 return seqno;
             }
@@ -105,6 +109,22 @@ public final class ConflictWindow {
             }
         }
         return null;
+    }
+
+    /** Returns the writesets after {@code sinceSeqno}. Only the certifier's thread may call it. */
+    List<WindowSegment.Entry> listEntries(long sinceSeqno) {
+        return segments.stream()
+                .flatMap(segment -> segment.listEntries(sinceSeqno).stream())
+                .toList();
+    }
+
+    /** Returns an upper bound of the number of accesses in {@link #listEntries}. */
+    long computeMaxAccessCount(long sinceSeqno) {
+        long accessCount = 0;
+        for (WindowSegment segment : segments) {
+            accessCount += segment.getLastSeqno() > sinceSeqno ? segment.getAccessCount() : 0;
+        }
+        return accessCount;
     }
 
     /** Loads into the CPU cache what certifying {@code writesets} reads. Only the certifier's thread may call it. */

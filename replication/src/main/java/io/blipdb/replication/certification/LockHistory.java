@@ -3,7 +3,9 @@ package io.blipdb.replication.certification;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.ColumnMask;
+import io.blipdb.replication.Keys;
 import io.blipdb.storage.Mutation;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +16,15 @@ import java.util.List;
  * insert" would then oversell below SERIALIZABLE.
  *
  * <p>A record's key is a reserved keyspace id, a generation, the lock kind and the row's key. A generation spans 2.5
- * hours at 30,000 writesets/s, and the last two are kept.
+ * hours at 30,000 writesets/s, and the last two are kept. A locking read can have a longer key than any row, and from cluster
+ * version 6 on such keys share the record of their prefix.
  */
 public final class LockHistory {
     private static final int KEYSPACE_ID = -2;
     private static final int GENERATION_SHIFT = 28;
+
+    /** Exceeds the length of any row's key. */
+    private static final int MAX_KEY_BYTES = (32 << 10) + 1;
 
     private LockHistory() {}
 
@@ -29,24 +35,29 @@ public final class LockHistory {
 
     /** Returns reads of the records that change if a lock between the two seqnos conflicts with {@code access}. */
     public static List<Access> listRecordReads(Access access, long fromSeqno, long toSeqno) {
+        byte[] start = truncateKey(access.key());
+        byte[] end = access.end() == null || access.end().length <= MAX_KEY_BYTES
+                ? access.end()
+                : Keys.getSuccessor(truncateKey(access.end()));
         List<Access> reads = new ArrayList<>();
         for (AccessKind kind : List.of(AccessKind.SHARED, AccessKind.EXCLUSIVE)) {
             if (!access.kind().conflictsAfter(access.columnMask(), kind, ColumnMask.ALL)) {
                 continue;
             }
             for (int generation = getGeneration(fromSeqno); generation <= getGeneration(toSeqno); generation++) {
-                byte[] end = access.end() == null ? null : createKey(generation, kind, access.end());
-                reads.add(new Access(AccessKind.READ, createKey(generation, kind, access.key()), end, ColumnMask.ALL));
+                byte[] recordEnd = end == null ? null : createKey(generation, kind, end);
+                reads.add(new Access(AccessKind.READ, createKey(generation, kind, start), recordEnd, ColumnMask.ALL));
             }
         }
         return reads;
     }
 
-    static void recordLocks(List<Access> accesses, long seqno, MutationBatch batch) {
+    static void recordLocks(List<Access> accesses, long seqno, int clusterVersion, MutationBatch batch) {
         for (Access access : accesses instanceof EncodedAccesses encoded ? encoded.listRecordedLocks() : accesses) {
             if (isRecorded(access)) {
                 AccessKind kind = access.kind() == AccessKind.WRITE ? AccessKind.EXCLUSIVE : access.kind();
-                byte[] key = createKey(getGeneration(seqno), kind, access.key());
+                byte[] rowKey = clusterVersion >= VersionRange.VERSION_6 ? truncateKey(access.key()) : access.key();
+                byte[] key = createKey(getGeneration(seqno), kind, rowKey);
                 batch.addMutation(new Mutation.Put(key, Longs.toByteArray(seqno)));
             }
         }
@@ -63,6 +74,10 @@ public final class LockHistory {
         if (generation > 1 && generation != getGeneration(previousSeqno)) {
             batch.addMutation(new Mutation.DeleteRange(createPrefix(0), createPrefix(generation - 1)));
         }
+    }
+
+    private static byte[] truncateKey(byte[] key) {
+        return Keys.truncateKey(key, MAX_KEY_BYTES);
     }
 
     private static int getGeneration(long seqno) {

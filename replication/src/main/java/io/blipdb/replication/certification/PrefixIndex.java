@@ -84,7 +84,7 @@ final class PrefixIndex {
     }
 
     /** Returns the seqno of an access after {@code sinceSeqno} that fails {@code probe}, or NO_CONFLICT. */
-    long findConflict(Access probe, long sinceSeqno) {
+    long findConflict(Access probe, long sinceSeqno, ConflictSearch.@Nullable StepCounter steps) {
         int slot = getKeyspaceSlot(probe);
         int cover = PrefixCover.computeCover(probe);
         int length = PrefixCover.getLength(cover);
@@ -94,10 +94,10 @@ final class PrefixIndex {
         if (slotWords.getAcquire(slot + LAST_SEQNO_WORD) <= sinceSeqno) {
             return NO_CONFLICT;
         }
-        long seqno = searchChains(OWN_CHAIN, cover, probe, sinceSeqno);
+        long seqno = searchChains(OWN_CHAIN, cover, probe, sinceSeqno, steps);
         long lengths = readShorterLengths(slot + RANGE_LENGTHS_WORD, length);
         for (; lengths != 0 && seqno == NO_CONFLICT; lengths &= lengths - 1) {
-            seqno = searchChains(OWN_CHAIN, selectShortest(lengths), probe, sinceSeqno);
+            seqno = searchChains(OWN_CHAIN, selectShortest(lengths), probe, sinceSeqno, steps);
         }
         if (probe.end() == null || seqno != NO_CONFLICT) {
             return seqno;
@@ -105,7 +105,7 @@ final class PrefixIndex {
         long ancestorLengths = readShorterLengths(slot + ANCESTOR_LENGTHS_WORD, length + 1);
         int ancestorLength = Long.SIZE - 1 - Long.numberOfLeadingZeros(ancestorLengths);
         int ancestor = ancestorLength == length ? cover : PrefixCover.createAncestor(ancestorLength);
-        return searchChains(DESCENDANT_CHAIN, ancestor, probe, sinceSeqno);
+        return searchChains(DESCENDANT_CHAIN, ancestor, probe, sinceSeqno, steps);
     }
 
     /** Loads what the searches for {@code writesets} and their additions read. */
@@ -139,12 +139,13 @@ final class PrefixIndex {
         }
     }
 
-    private long searchChains(int chainKind, int cover, Access probe, long sinceSeqno) {
+    private long searchChains(
+            int chainKind, int cover, Access probe, long sinceSeqno, ConflictSearch.@Nullable StepCounter steps) {
         int hash = hashChain(chainKind, probe, cover);
         for (int index = 0; index < PrefixCover.getCount(cover); index++, hash += CHAINS_PER_PREFIX) {
             if (chains.hasNode(hash, sinceSeqno)) {
                 long interval = PrefixCover.computeInterval(probe, cover, index);
-                long seqno = chains.findConflict(hash, interval, probe, sinceSeqno);
+                long seqno = chains.findConflict(hash, interval, probe, sinceSeqno, steps);
                 if (seqno != NO_CONFLICT) {
                     return seqno;
                 }

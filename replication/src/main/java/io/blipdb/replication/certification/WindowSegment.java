@@ -5,6 +5,7 @@ import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.codec.CapturedState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class WindowSegment {
     private final AtomicInteger entryCount = new AtomicInteger();
     private final AtomicLong lastSeqno = new AtomicLong();
     private long weightBytes;
+    private int accessCount;
 
     WindowSegment(@Nullable WindowSegment predecessor) {
         Arrays.fill(lastKeyspaceIds, Long.MIN_VALUE);
@@ -53,6 +55,7 @@ final class WindowSegment {
     int[] addEntry(long seqno, List<Access> accesses, long entryWeightBytes) {
         int[] accessOffsets = appendEntry(seqno, accesses);
         weightBytes += entryWeightBytes;
+        accessCount += accesses.size();
         lastSeqno.setRelease(seqno);
         return accessOffsets;
     }
@@ -73,6 +76,17 @@ final class WindowSegment {
             }
         }
         return null;
+    }
+
+    List<Entry> listEntries(long sinceSeqno) {
+        List<Entry> entries = new ArrayList<>();
+        for (int entryIndex = entryCount.get() - 1; entryIndex >= 0; entryIndex--) {
+            if (new BinaryReader(encodedEntries, entryOffsets[entryIndex]).readVarint() <= sinceSeqno) {
+                break;
+            }
+            entries.add(Entry.readFrom(new BinaryReader(encodedEntries, entryOffsets[entryIndex])));
+        }
+        return entries;
     }
 
     /** The state is an array that {@link #decodeEntries} reads. */
@@ -100,6 +114,10 @@ final class WindowSegment {
 
     long getLastSeqno() {
         return lastSeqno.get();
+    }
+
+    int getAccessCount() {
+        return accessCount;
     }
 
     long getWeightBytes() {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
 import io.blipdb.replication.HotKey;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import java.time.Duration;
 import java.util.Comparator;
@@ -18,6 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Counts conflicts and waits by key, and decides which keys are worth an explicit lock. Thread-safe. */
 public final class ContentionTracker {
     private static final int MAX_KEY_COUNT = 4096;
+
+    /** Longer keys share the statistics of their prefix. The key of a locking read can have megabytes. */
+    private static final int MAX_KEY_BYTES = 256;
+
     private static final int REPORTED_KEY_COUNT = 100;
 
     /** A key is contended once this many conflicts or waits occur within one period. */
@@ -66,7 +71,7 @@ public final class ContentionTracker {
 
     /** Records a conflict, or a wait that prevented one. Every node sees all waits. */
     public synchronized void recordConflict(byte[] key) {
-        var rowKey = new RowKey(key);
+        var rowKey = createTrackedKey(key);
         KeyStatistics entry = statistics.computeIfAbsent(rowKey, _ -> new KeyStatistics());
         if (statistics.size() > MAX_KEY_COUNT) {
             statistics.pollFirstEntry();
@@ -84,32 +89,32 @@ public final class ContentionTracker {
 
     /** Records that a transaction has read the result of its own increment, as it does with a sequence number. */
     public void recordObservedCounter(byte[] key) {
-        isObservedByCounter.put(new RowKey(key), true);
+        isObservedByCounter.put(createTrackedKey(key), true);
     }
 
     /** An observed counter takes no deltas, since their holders would deadlock on the upgrade to EXCLUSIVE. */
     public boolean isObservedCounter(byte[] key) {
-        return Boolean.TRUE.equals(isObservedByCounter.getIfPresent(new RowKey(key)));
+        return Boolean.TRUE.equals(isObservedByCounter.getIfPresent(createTrackedKey(key)));
     }
 
     /** Records that a transaction with an increment of {@code key} has ended, after any {@link #recordObservedCounter}. */
     public void recordCounterUse(byte[] key) {
-        isObservedByCounter.asMap().putIfAbsent(new RowKey(key), false);
+        isObservedByCounter.asMap().putIfAbsent(createTrackedKey(key), false);
     }
 
     /** Returns whether a transaction has shown if the counter {@code key} is observed. */
     public boolean hasCounterUse(byte[] key) {
-        return isObservedByCounter.getIfPresent(new RowKey(key)) != null;
+        return isObservedByCounter.getIfPresent(createTrackedKey(key)) != null;
     }
 
     /** Returns whether the counter is hot, and a transaction has shown that it is not observed. */
     public boolean takesDeltas(byte[] key) {
-        return Boolean.FALSE.equals(isObservedByCounter.getIfPresent(new RowKey(key))) && isHotCounter(key);
+        return Boolean.FALSE.equals(isObservedByCounter.getIfPresent(createTrackedKey(key))) && isHotCounter(key);
     }
 
     /** Returns whether transactions have queued for the counter {@code key}, and have used it without a pause since. */
     public boolean isHotCounter(byte[] key) {
-        var rowKey = new RowKey(key);
+        var rowKey = createTrackedKey(key);
         boolean isContended = isContended(rowKey);
         AtomicLong lastUseNanos = isContended
                 ? lastUseNanosByHotCounter.get(rowKey, _ -> new AtomicLong(ticker.read()))
@@ -138,11 +143,15 @@ public final class ContentionTracker {
     }
 
     public boolean isContended(byte[] key) {
-        return !contendedSinceNanosByKey.isEmpty() && isContended(new RowKey(key));
+        return !contendedSinceNanosByKey.isEmpty() && isContended(createTrackedKey(key));
     }
 
     private boolean isContended(RowKey key) {
         return contendedSinceNanosByKey.containsKey(key);
+    }
+
+    static RowKey createTrackedKey(byte[] key) {
+        return new RowKey(Keys.truncateKey(key, MAX_KEY_BYTES));
     }
 
     void onTick(long nowNanos) {

@@ -31,6 +31,11 @@ final class EscrowIndex {
         return !isEmpty() && countersByKey.containsKey(new RowKey(counterKey));
     }
 
+    int countReservations(byte[] counterKey) {
+        Counter counter = countersByKey.get(new RowKey(counterKey));
+        return counter == null ? 0 : counter.reservations().size();
+    }
+
     Multiset<RowKey> copyAmounts(byte[] counterKey) {
         Counter counter = countersByKey.get(new RowKey(counterKey));
         return counter == null ? HashMultiset.create() : HashMultiset.create(counter.amounts());

@@ -15,6 +15,7 @@ final class GrantedLocks {
 
     private final HolderRegistry holders;
     private final KeyLocks keys;
+    private final KeyLockTree keyTree;
     private final RangeLocks ranges = new RangeLocks();
     private final EscrowIndex escrows = new EscrowIndex();
     private final int[] keyLockCountsByGroup = new int[RangeFilter.GROUP_COUNT];
@@ -24,6 +25,7 @@ final class GrantedLocks {
     GrantedLocks(int bucketCount, HolderRegistry holders) {
         this.holders = holders;
         this.keys = new KeyLocks(bucketCount, holders);
+        this.keyTree = new KeyLockTree(holders);
     }
 
     KeyLocks getKeyLocks() {
@@ -50,41 +52,65 @@ final class GrantedLocks {
                 || ranges.getFilter().mayContainKey(Keys.getKeyspaceId(key), key);
     }
 
-    /** Searches the locks of {@code holder} that cover {@code probe}. */
-    boolean hasCoveringLock(LockHolder holder, Lock probe, LockPredicate predicate) {
-        return (probe.end() == null && keys.hasCoveringLock(holder, probe, predicate))
-                || ranges.hasLock(
-                        probe,
-                        (other, lock) -> other.equals(holder) && lock.covers(probe) && predicate.test(other, lock));
-    }
-
     /** Searches the locks that conflict with {@code probe}, including those of its own transaction. */
     boolean hasConflict(Lock probe, LockPredicate predicate) {
-        if (ranges.hasConflict(probe, predicate)) {
-            return true;
-        }
-        if (probe.end() == null) {
-            return keys.hasConflict(probe.keyHash(), probe, null, predicate);
+        return hasConflict(probe, null, predicate);
+    }
+
+    boolean hasConflict(Lock probe, @Nullable LockHolder ignoredHolder, LockPredicate predicate) {
+        return ranges.hasConflict(probe, ignoredHolder, predicate) || hasKeyConflict(probe, ignoredHolder, predicate);
+    }
+
+    /** Like {@link #hasConflict}, for the locks on single keys. */
+    boolean hasKeyConflict(Lock probe, @Nullable LockHolder ignoredHolder, LockPredicate predicate) {
+        LockPredicate isMatch = (holder, lock) -> !holder.equals(ignoredHolder) && predicate.test(holder, lock);
+        if (probe.end() == null && !probe.awaitsEscrow()) {
+            return keys.hasConflict(probe.keyHash(), probe, null, isMatch);
         }
         if (!mayHaveKeyLock(probe) || probe.flag() == LockFlag.INTENTION) {
             return false;
         }
-        SortedKeys sorted = findSortedKeys(probe);
-        if (sorted == null) {
-            return scanKeyLocks(
-                    id -> id == probe.keyspaceId() || probe.resource() == Lock.Resource.GLOBAL,
-                    (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock));
-        }
-        return sorted.hasKeyHash(probe, keyHash -> keys.hasConflict(keyHash, probe, null, predicate));
+        LockIndex index = keyTree.getIndex();
+        return index != null ? index.hasConflict(probe, ignoredHolder, predicate) : scanKeys(probe, isMatch);
     }
 
-    /** Returns whether {@code request} waits for a lock that conflicts with {@code awaited}, one of its own. */
-    boolean hasBlockingLock(QueuedRequest request, Lock awaited) {
-        LockPredicate isBlocking = request::waitsForGrant;
+    /** Visits the locks in the range of {@code probe}, or all reservations of its counter. */
+    private boolean scanKeys(Lock probe, LockPredicate predicate) {
+        if (probe.end() == null) {
+            keyTree.recordSearch(escrows.countReservations(probe.key()));
+            return keys.hasConflict(probe.keyHash(), probe, null, predicate);
+        }
+        int[] stepCount = {0};
+        SortedKeys sorted = findSortedKeys(probe);
+        boolean hasMatch = sorted == null
+                ? scanKeyLocks(
+                        id -> {
+                            stepCount[0]++;
+                            return id == probe.keyspaceId() || probe.resource() == Lock.Resource.GLOBAL;
+                        },
+                        (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock))
+                : sorted.hasKeyHash(probe, keyHash -> {
+                    stepCount[0]++;
+                    return keys.hasConflict(keyHash, probe, null, predicate);
+                });
+        keyTree.recordSearch(stepCount[0]);
+        return hasMatch;
+    }
+
+    /** Searches the locks for which {@code request} waits because of {@code awaited}, one of its own, until {@code visitor} returns true. */
+    boolean hasBlockingLock(QueuedRequest request, Lock awaited, LockPredicate visitor) {
+        LockPredicate isBlocking = (holder, lock) -> request.waitsForGrant(holder, lock) && visitor.test(holder, lock);
         return request.isUpgrade
-                ? ranges.hasConflict(awaited, isBlocking)
+                ? ranges.hasConflict(awaited, request.holder, isBlocking)
                         || keys.hasConflict(awaited.keyHash(), awaited, request.getFirstPassedState(), isBlocking)
-                : hasConflict(awaited, isBlocking);
+                : hasConflict(awaited, request.holder, isBlocking);
+    }
+
+    /** Follows a search that has found a blocking lock. A scan finds the same one for all requests, whose release then wakes all of them, whereas the tree finds a random one. */
+    void recordBlockedSearch(Lock awaited) {
+        if (awaited.end() != null && mayHaveKeyLock(awaited)) {
+            keyTree.recordSearch(KeyLockTree.FREE_STEP_COUNT + 8);
+        }
     }
 
     /** Returns false only if {@code upgrade} passes every lock on its key, in any mode, whose holder waits. */
@@ -93,16 +119,26 @@ final class GrantedLocks {
         return keys.mayHaveState(probe.keyHash(), GrantState.WAITING)
                 || (GrantState.PASSABLE.precedes(upgrade.getFirstPassedState())
                         && keys.mayHaveState(probe.keyHash(), GrantState.PASSABLE))
-                || ranges.hasLock(probe, (holder, _) -> holder.queuedRequest != null);
+                || upgrade.holder.hasKeyLock(probe, lock -> !QueuedRequest.isPassable(lock))
+                || ranges.hasMatch(LockSearch.ofOverlaps(probe));
     }
 
     /** Returns whether a search for {@code probe} has to traverse all locks. */
     boolean needsScan(Lock probe) {
-        return probe.end() != null && mayHaveKeyLock(probe) && findSortedKeys(probe) == null;
+        return probe.end() != null
+                && mayHaveKeyLock(probe)
+                && findSortedKeys(probe) == null
+                && keyTree.getIndex() == null;
     }
 
-    /** Makes the searches for ranges in the keyspace of {@code probe} fast. Table locks are too rare to need that. */
+    /** Returns whether {@link #prepareSearch} would speed up the search for {@code probe}. */
+    boolean needsPreparation(Lock probe) {
+        return needsScan(probe) || (probe.end() != null && keyTree.isDue());
+    }
+
+    /** Makes the searches for ranges in the keyspace of {@code probe} fast. Table locks are too rare to need sorted keys. */
     void prepareSearch(Lock probe) {
+        keyTree.buildIfDue();
         if (probe.resource() != Lock.Resource.RANGE) {
             return;
         }
@@ -134,6 +170,7 @@ final class GrantedLocks {
             return;
         }
         keys.addLock(holder, holder.getLockCount() - 1);
+        keyTree.applyChange(holder, holder.getLockCount() - 1, 1);
         escrows.addLock(holder, lock);
         int group = RangeFilter.getGroup(lock.keyspaceId());
         keyLockCountsByGroup[group]++;
@@ -172,6 +209,7 @@ final class GrantedLocks {
             }
             keys.removeOverflowingLock(holder, lock);
         }
+        keyTree.applyChange(holder, index, -1);
         if (holder.hasEscrows()) {
             escrows.removeLock(holder, holder.getLock(index));
         }

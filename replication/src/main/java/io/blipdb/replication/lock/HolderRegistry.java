@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a {@link LockHolder} by its transaction, its owner or its slot. The iteration order differs between nodes. */
@@ -16,6 +19,8 @@ final class HolderRegistry {
 
     private final LongObjectHashMap<LockHolder> holdersByTransactionId = new LongObjectHashMap<>();
     private final LongObjectHashMap<LockHolder> latestAttemptsByOwnerId = new LongObjectHashMap<>();
+    private final NavigableSet<LockHolder> rankedHolders = new TreeSet<>(
+            Comparator.<LockHolder>comparingLong(holder -> -holder.grantRank).thenComparingInt(holder -> holder.slot));
     private @Nullable LockHolder[] holdersBySlot = new LockHolder[INITIAL_SLOT_COUNT];
     private int[] freeSlots = new int[INITIAL_SLOT_COUNT];
     private int freeSlotCount;
@@ -29,6 +34,19 @@ final class HolderRegistry {
 
     Collection<LockHolder> getHolders() {
         return holdersByTransactionId.values();
+    }
+
+    /** Returns the holders above {@link LockHolder#INITIAL_GRANT_RANK}, highest first. */
+    Iterable<LockHolder> getRankedHolders() {
+        return rankedHolders;
+    }
+
+    void raiseGrantRank(LockHolder holder, long rank) {
+        if (rank > holder.grantRank) {
+            rankedHolders.remove(holder);
+            holder.grantRank = rank;
+            rankedHolders.add(holder);
+        }
     }
 
     LockHolder getHolder(int slot) {
@@ -52,6 +70,9 @@ final class HolderRegistry {
             freeSlots = Arrays.copyOf(freeSlots, 2 * holder.slot);
         }
         holdersBySlot[holder.slot] = holder;
+        if (holder.grantRank > LockHolder.INITIAL_GRANT_RANK) {
+            rankedHolders.add(holder);
+        }
         holdersByTransactionId.put(holder.transactionId * ID_MULTIPLIER, holder);
         if (holder.isLatestAttempt) {
             LockHolder superseded = latestAttemptsByOwnerId.put(holder.identity.ownerId() * ID_MULTIPLIER, holder);
@@ -71,6 +92,9 @@ final class HolderRegistry {
         holdersByTransactionId.remove(holder.transactionId * ID_MULTIPLIER);
         if (holder.isLatestAttempt) {
             latestAttemptsByOwnerId.remove(holder.identity.ownerId() * ID_MULTIPLIER);
+        }
+        if (holder.grantRank > LockHolder.INITIAL_GRANT_RANK) {
+            rankedHolders.remove(holder);
         }
         holdersBySlot[holder.slot] = null;
         freeSlots[freeSlotCount++] = holder.slot;

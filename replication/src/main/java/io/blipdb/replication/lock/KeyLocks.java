@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +66,10 @@ final class KeyLocks {
                 || hasInlineLock(keyHash, (holder, lock) -> GrantState.of(holder, lock) == state);
     }
 
-    /** Searches the locks of {@code holder} that cover {@code probe}. */
-    boolean hasCoveringLock(LockHolder holder, Lock probe, LockPredicate predicate) {
+    /** Searches the locks of {@code holder} on the key with which {@code probe} starts. */
+    boolean hasLock(LockHolder holder, Lock probe, Predicate<Lock> predicate) {
         LockPredicate isMatch =
-                (other, lock) -> other.equals(holder) && lock.covers(probe) && predicate.test(other, lock);
+                (other, lock) -> other.equals(holder) && lock.containsKey(probe.key()) && predicate.test(lock);
         if (hasInlineLock(probe.keyHash(), isMatch)) {
             return true;
         }
@@ -77,6 +78,7 @@ final class KeyLocks {
     }
 
     void addLock(LockHolder holder, int index) {
+        holder.keyLocks = this;
         int keyHash = holder.getKeyHash(index);
         if (!tryReplaceWord(keyHash, FREE_WORD, createWord(keyHash, holder, index))) {
             overflows
@@ -101,7 +103,7 @@ final class KeyLocks {
         }
     }
 
-    /** Follows a change of the request of {@code holder} from {@code oldRequest}. */
+    /** Follows a change of the {@link LockHolder#waitingRequest} of {@code holder} from {@code oldRequest}. */
     void updateStates(LockHolder holder, @Nullable QueuedRequest oldRequest) {
         for (int index = 0; index < holder.getLockCount(); index++) {
             OverflowLocks overflow = findOverflow(holder.getKeyHash(index));

@@ -169,6 +169,11 @@ public final class Lock {
         return new Lock(resource, key, end, RowLockMode.SHARED, LockFlag.WAIT_ONLY, escrow);
     }
 
+    /** Returns the lock that waits for the table locks that conflict with this row lock. */
+    Lock toIntention() {
+        return ofTable(keyspaceId, mode).withFlag(LockFlag.INTENTION);
+    }
+
     /** Returns the access whose conflict with a commit shows that the locked keys have changed. */
     public Access toAccess() {
         return new Access(mode.getKind(), key, end, ColumnMask.ALL);
@@ -199,29 +204,44 @@ public final class Lock {
 
     /** Returns whether two transactions cannot have this lock and {@code other} at the same time. */
     public boolean conflictsWith(Lock other) {
-        return !mode.isCompatibleWith(other.mode)
-                && canWaitFor(other)
-                && other.canWaitFor(this)
+        return mayConflictWithoutEscrows(other)
+                && (!(awaitsEscrow() || other.awaitsEscrow()) || Objects.equals(escrow, other.escrow))
                 && (containsKey(other.key) || (other.end != null && other.containsKey(key)));
+    }
+
+    /** Like {@link #conflictsWith}, if the keys overlap and any two escrows are equal. */
+    boolean mayConflictWith(Lock other) {
+        return mayConflictWithoutEscrows(other)
+                && (!(awaitsEscrow() || other.awaitsEscrow()) || (escrow != null && other.escrow != null));
+    }
+
+    boolean mayConflictWithoutEscrows(Lock other) {
+        return !mode.isCompatibleWith(other.mode) && canWaitFor(other) && other.canWaitFor(this);
     }
 
     private boolean canWaitFor(Lock other) {
         return switch (flag) {
             case INTENTION -> other.isTableLock();
             case ABSENT -> other.flag == LockFlag.INSERTED || other.isTableLock();
-            case WAIT_ONLY -> escrow == null || escrow.equals(other.escrow);
-            case NONE, INSERTED, PREEMPTIBLE -> true;
+            case NONE, INSERTED, PREEMPTIBLE, WAIT_ONLY -> true;
         };
     }
 
     /** Returns whether the holder of this lock has no need for {@code other}. */
     public boolean covers(Lock other) {
-        return mode.includes(other.mode)
+        return mayCover(other)
                 && containsKey(other.key)
-                && (other.end == null || (end != null && Arrays.compareUnsigned(other.end, end) <= 0))
+                && (other.end == null || Arrays.compareUnsigned(other.end, end) <= 0)
+                && (other.escrow == null || other.escrow.equals(escrow));
+    }
+
+    /** Like {@link #covers}, if the keys fit and any two escrows are equal. */
+    boolean mayCover(Lock other) {
+        return mode.includes(other.mode)
+                && (other.end == null || end != null)
                 && (isTableLock() || !other.isTableLock())
                 && flag.covers(other.flag)
-                && (other.escrow == null || other.escrow.equals(escrow));
+                && (other.escrow == null || escrow != null);
     }
 
     public boolean containsKey(byte[] other) {

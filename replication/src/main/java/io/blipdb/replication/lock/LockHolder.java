@@ -2,11 +2,15 @@ package io.blipdb.replication.lock;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one transaction, of any node, in the {@link LockTable}. */
 final class LockHolder {
+    static final long INITIAL_GRANT_RANK = QueuedRequest.HEAD_RANK + 1;
+
     private static final int INITIAL_CAPACITY = 8;
     private static final Lock[] NO_LOCKS = {};
     private static final long[] NO_TAGS = {};
@@ -27,7 +31,7 @@ final class LockHolder {
     long firstGrantSeqno;
 
     /** The highest {@link QueuedRequest#rank} at which it has left a queue. */
-    long grantRank = QueuedRequest.HEAD_RANK + 1;
+    long grantRank = INITIAL_GRANT_RANK;
 
     // Of the latest LockCommand.Acquire.
     long requestId;
@@ -35,6 +39,21 @@ final class LockHolder {
 
     @Nullable
     QueuedRequest queuedRequest;
+
+    /** The {@link #queuedRequest}, once that has to wait. Only then do the table's capacity and {@link OverflowLocks} reflect it. */
+    @Nullable
+    QueuedRequest waitingRequest;
+
+    // See GrantCandidates.
+    @Nullable
+    Set<QueuedRequest> lockWatchers;
+
+    @Nullable
+    Set<QueuedRequest> passableLockWatchers;
+
+    /** The index of its locks on single keys, once it has had one. */
+    @Nullable
+    KeyLocks keyLocks;
 
     /** Its index in the {@link HolderRegistry}, which differs between nodes. */
     int slot;
@@ -48,7 +67,7 @@ final class LockHolder {
     private int lockCount;
     private long keyBytes;
     private boolean hasEscrows;
-    private boolean hasRanges;
+    private LockIndex ranges = LockIndex.EMPTY;
 
     LockHolder(long transactionId, int memberId, OwnerIdentity identity) {
         this.transactionId = transactionId;
@@ -86,7 +105,30 @@ final class LockHolder {
 
     /** Returns whether it has the increment lock of {@code key}, or a stronger one. */
     boolean holdsIncrement(byte[] key) {
-        return findLock(held -> held.mode().includes(RowLockMode.INCREMENT) && held.containsKey(key)) != null;
+        Lock probe = Lock.ofKey(key, RowLockMode.INCREMENT);
+        Predicate<Lock> includesIncrement = held -> held.mode().includes(RowLockMode.INCREMENT);
+        return hasKeyLock(probe, includesIncrement)
+                || (hasRanges()
+                        && ranges.hasMatch(LockSearch.ofOverlaps(probe)
+                                .filterCategories(sample -> includesIncrement.test(sample.lock))));
+    }
+
+    /** Searches its locks on the single key with which {@code probe} starts. */
+    boolean hasKeyLock(Lock probe, Predicate<Lock> predicate) {
+        return keyLocks != null && keyLocks.hasLock(this, probe, predicate);
+    }
+
+    /** Searches its locks that cover {@code probe}. */
+    boolean hasCoveringLock(Lock probe, Predicate<Lock> predicate) {
+        return (probe.end() == null && hasKeyLock(probe, lock -> lock.covers(probe) && predicate.test(lock)))
+                || (hasRanges()
+                        && ranges.hasMatch(
+                                LockSearch.ofCoveringLocks(probe).filterEntries(entry -> predicate.test(entry.lock))));
+    }
+
+    boolean hasTableLock() {
+        return IntStream.range(0, ranges.getTreeCount())
+                .anyMatch(treeIndex -> ranges.getTree(treeIndex).entry.lock.isTableLock());
     }
 
     /** Returns whether {@code lock} is on one key whose writers wait for this holder anyway. */
@@ -106,7 +148,7 @@ final class LockHolder {
     }
 
     boolean hasRanges() {
-        return hasRanges;
+        return ranges.getTreeCount() > 0;
     }
 
     int getLockCount() {
@@ -154,7 +196,9 @@ final class LockHolder {
         tags[lockCount++] = (long) lock.keyspaceId() << Integer.SIZE | Integer.toUnsignedLong(lock.keyHash());
         keyBytes += lock.getKeyBytes();
         hasEscrows |= lock.escrow() != null;
-        hasRanges |= lock.end() != null;
+        if (lock.end() != null) {
+            ranges = ranges.withEntry(new IndexedLock(this, lock, null));
+        }
     }
 
     void clearLocks() {
@@ -163,6 +207,6 @@ final class LockHolder {
         lockCount = 0;
         keyBytes = 0;
         hasEscrows = false;
-        hasRanges = false;
+        ranges = LockIndex.EMPTY;
     }
 }

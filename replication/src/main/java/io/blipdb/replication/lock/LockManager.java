@@ -10,6 +10,7 @@ import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.ConflictSearch;
 import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelRegistry;
@@ -476,7 +477,7 @@ public final class LockManager {
                 rejectFencedRequests(commands, message.originId(), channels),
                 message.originId(),
                 message.seqno(),
-                window::hasConflict);
+                new ConflictSearch(window)::hasConflict);
         if (entry != null) {
             appliedCommands.addAll(commands);
             outbox.onEntryEnded();

@@ -1,10 +1,17 @@
 package io.blipdb.replication.lock;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.blipdb.replication.LockWait;
+import io.blipdb.replication.RowKey;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,58 +27,58 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
     boolean isHeld(long transactionId, Lock lock) {
         LockHolder holder = holders.findHolder(transactionId);
         return holder != null
-                && granted.hasCoveringLock(holder, lock, (_, _) -> true)
+                && holder.hasCoveringLock(lock, _ -> true)
                 && (!QueuedRequest.isPassable(lock)
                         || lock.escrow() != null
                         || !hasConflictingHolder(transactionId, lock));
     }
 
     boolean hasConflictingHolder(long transactionId, Lock lock) {
-        return granted.hasConflict(lock, (other, _) -> other.transactionId != transactionId);
+        return granted.hasConflict(lock, holders.findHolder(transactionId), (_, _) -> true);
     }
 
     /** Returns whether another transaction holds or awaits a conflicting lock. */
     boolean hasConflict(long transactionId, Lock lock) {
-        return hasConflictingHolder(transactionId, lock)
-                || queues.hasConflict(lock, (other, _) -> other.holder.transactionId != transactionId);
+        return hasConflictingHolder(transactionId, lock) || queues.hasConflict(lock, holders.findHolder(transactionId));
     }
 
-    /**
-     * Like {@link #hasConflict}, for a request that cannot wait. Preemptible locks do not count, nor do table locks, nor the
-     * requests that wait for one and so have yet to reach their rows. A scan that awaits its range counts only up to the
-     * first lock that blocks it, where InnoDB would have stopped.
-     */
+    /** Like {@link #hasConflict}, for a request that cannot wait; see {@link RowAvailability}. */
     boolean isUnavailable(long transactionId, Lock lock) {
-        return granted.hasConflict(lock, (other, held) -> other.transactionId != transactionId && locksRow(held))
-                || queues.hasConflict(
-                        lock,
-                        (other, awaited) -> other.holder.transactionId != transactionId
-                                && locksRow(awaited)
-                                && !isScanBlockedBefore(other, awaited, lock.key())
-                                && !waitsForTableLock(other, awaited));
+        var availability = new RowAvailability(granted, queues.getIndex(), holders.findHolder(transactionId), lock);
+        return availability.hasHolder() || (queues.mayHaveRequest(lock) && availability.hasWaiter());
     }
 
-    /** Returns the lock that {@code holder} has to await before it may try {@code lock}, or null. */
-    @Nullable
-    Lock findTableWait(LockHolder holder, Lock lock) {
-        if (!granted.getRangeLocks().mayHaveLock(lock.keyspaceId()) && !queues.mayHaveRange(lock.keyspaceId())) {
-            return null;
-        }
-        Lock intention = createIntention(lock);
+    /** Returns false only if no table lock on the keyspace of {@code lock} is granted or awaited. */
+    boolean mayHaveTableLock(Lock lock) {
+        return granted.getRangeLocks().mayHaveLock(lock.keyspaceId()) || queues.mayHaveRange(lock.keyspaceId());
+    }
+
+    /** Returns whether {@code holder} has to await {@code intention} before it may try a row lock. */
+    boolean needsTableWait(LockHolder holder, Lock intention) {
         // A table lock that waits for the holder anyway is not starved by its further locks.
         return hasConflictingHolder(holder.transactionId, intention)
-                        || queues.hasConflict(
-                                intention,
-                                (other, _) -> !other.holder.equals(holder)
-                                        && !new WaitForGraph(queues).waitsFor(other, holder))
-                ? intention
-                : null;
+                || (queues.hasConflict(intention, holder)
+                        && !DependentSearch.visitsAll(queues, holder, LockSearch.ofConflicts(intention)));
     }
 
-    /** The granted locks come first, since a waiting table lock would otherwise traverse the queues at every release. */
-    boolean isBlocked(QueuedRequest request) {
-        return request.awaitedLocks.stream().anyMatch(lock -> granted.hasBlockingLock(request, lock))
-                || queues.hasPredecessor(request);
+    /** Returns the greater of {@code minRank} and the ranks after those at which the holders of conflicting locks got theirs. */
+    long findRankAfterHolders(Lock probe, long minRank) {
+        // The locks of the holders with the highest ranks are searched in turn, since either search can be the long
+        // one.
+        Iterator<IndexedLock> rankedLocks = Iterators.concat(Iterators.transform(
+                holders.getRankedHolders().iterator(),
+                holder -> Iterators.transform(
+                        holder.getLocks().iterator(), lock -> new IndexedLock(holder, lock, null))));
+        long[] rank = {minRank};
+        var _ = granted.hasConflict(probe, (other, _) -> {
+            rank[0] = Math.max(rank[0], other.grantRank + 1);
+            IndexedLock ranked = Iterators.getNext(rankedLocks, null);
+            if (ranked != null && ranked.lock.conflictsWith(probe)) {
+                rank[0] = Math.max(rank[0], ranked.holder.grantRank + 1);
+            }
+            return ranked == null || ranked.holder.grantRank < rank[0];
+        });
+        return rank[0];
     }
 
     /**
@@ -88,24 +95,41 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
     /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */
     @Nullable
     Lock findBlockingLock(LockHolder holder) {
-        return holder.findLock(held -> queues.hasConflict(
-                held, (waiter, _) -> waiter.holder.memberId != holder.memberId && waiter.waitsForGrant(holder, held)));
+        return holder.findLock(held -> queues.mayHaveRequest(held)
+                && queues.getIndex().hasMatch(LockSearch.ofWaiters(holder, held).ignoreMember(holder.memberId)));
     }
 
-    /** Returns the transactions that wait, and those that hold an awaited lock. Under load they are few of all holders. */
+    /** Returns the transactions that wait, and those that hold an awaited lock or counter. Under load they are few of all holders. */
     Set<LockHolder> listContenders() {
         Set<LockHolder> contenders = new LinkedHashSet<>();
         Set<Lock> awaitedLocks = new LinkedHashSet<>();
+        Map<RowLockMode, RangeSet<RowKey>> awaitedRangesByMode = new EnumMap<>(RowLockMode.class);
         for (QueuedRequest request : queues.getRequests()) {
             contenders.add(request.holder);
-            awaitedLocks.addAll(request.awaitedLocks);
+            for (Lock lock : request.awaitedLocks) {
+                if (lock.resource() == Lock.Resource.RANGE && lock.flag() == LockFlag.NONE) {
+                    awaitedRangesByMode
+                            .computeIfAbsent(lock.mode(), _ -> TreeRangeSet.create())
+                            .add(Range.closedOpen(new RowKey(lock.key()), new RowKey(lock.getExclusiveEnd())));
+                } else {
+                    awaitedLocks.add(lock.withEscrow(null));
+                }
+            }
         }
+        awaitedRangesByMode.forEach((mode, ranges) -> ranges.asRanges()
+                .forEach(range -> awaitedLocks.add(Lock.ofRange(
+                        range.lowerEndpoint().bytes(), range.upperEndpoint().bytes(), mode))));
         for (Lock lock : awaitedLocks) {
-            var _ = granted.hasConflict(lock, (holder, _) -> {
+            var _ = granted.hasKeyConflict(lock, null, (holder, _) -> {
                 contenders.add(holder);
                 return false;
             });
         }
+        granted.getRangeLocks().forEachLock(entry -> {
+            if (queues.hasConflict(entry.lock, null)) {
+                contenders.add(entry.holder);
+            }
+        });
         return contenders;
     }
 
@@ -128,32 +152,12 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
 
     /** Prefers a holder to an earlier waiter, since the holder is the one that an operator has to find. */
     private void visitFirstBlocker(QueuedRequest request, LockPredicate visitor) {
-        var _ = request.awaitedLocks.stream()
-                        .anyMatch(awaited -> granted.hasConflict(
-                                awaited,
-                                (other, held) -> request.waitsForGrant(other, held) && visitor.test(other, held)))
-                || request.awaitedLocks.stream()
-                        .anyMatch(awaited -> queues.hasConflict(
-                                awaited,
-                                (other, lock) -> request.waitsBehind(other) && visitor.test(other.holder, lock)));
-    }
-
-    private static boolean locksRow(Lock lock) {
-        return !lock.isTableLock() && lock.flag() != LockFlag.PREEMPTIBLE;
-    }
-
-    private boolean isScanBlockedBefore(QueuedRequest request, Lock awaited, byte[] key) {
-        return Arrays.compareUnsigned(awaited.key(), key) < 0
-                && granted.hasConflict(Lock.ofRange(awaited.key(), key, awaited.mode()), request::waitsForGrant);
-    }
-
-    private boolean waitsForTableLock(QueuedRequest request, Lock awaited) {
-        Lock intention = createIntention(awaited);
-        return granted.hasConflict(intention, request::waitsForGrant)
-                || queues.hasConflict(intention, (other, _) -> request.waitsBehind(other));
-    }
-
-    private static Lock createIntention(Lock lock) {
-        return Lock.ofTable(lock.keyspaceId(), lock.mode()).withFlag(LockFlag.INTENTION);
+        var _ = request.awaitedLocks.stream().anyMatch(awaited -> granted.hasBlockingLock(request, awaited, visitor))
+                || (!request.passesWaiters
+                        && request.awaitedLocks.stream()
+                                .anyMatch(awaited -> queues.getIndex()
+                                        .hasMatch(LockSearch.ofConflicts(awaited)
+                                                .endBefore(request)
+                                                .filterEntries(entry -> visitor.test(entry.holder, entry.lock)))));
     }
 }

@@ -4,13 +4,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Access;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -24,8 +24,7 @@ final class LockScheduler {
     private final LockCapacity capacity;
     private final LockTable.Listener listener;
 
-    /** The requests that the current change may have unblocked. */
-    private final NavigableSet<QueuedRequest> grantCandidates = new TreeSet<>(QueuedRequest.QUEUE_ORDER);
+    private final GrantCandidates grantCandidates = new GrantCandidates();
 
     /** Of the queued requests so far. */
     long arrivalCount;
@@ -49,7 +48,7 @@ final class LockScheduler {
         for (QueuedRequest request = grantCandidates.pollFirst();
                 request != null;
                 request = grantCandidates.pollFirst()) {
-            if (request.equals(request.holder.queuedRequest) && !rules.isBlocked(request)) {
+            if (!tryWatchBlocker(request)) {
                 grantRequest(request);
                 acquireEach(request.holder, request.remainingLocks, List.of(), null);
             }
@@ -79,18 +78,22 @@ final class LockScheduler {
         boolean passesScans = holder.queuedRequest == null;
         if (holder.queuedRequest != null) {
             // An increment lock can turn its wait into an upgrade.
-            grantCandidates.add(holder.queuedRequest);
+            grantCandidates.addRequest(holder.queuedRequest);
         }
+        Set<Lock> passedIntentions = new HashSet<>();
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
             Lock lock = request.locks().get(index);
             granted.prepareSearch(lock);
-            Lock tableWait = rules.findTableWait(holder, lock);
-            if (tableWait != null && !rules.isUnavailable(id, lock)) {
-                return new LockEvent.TableLocked(id, request.requestId(), tableWait);
+            Lock intention = rules.mayHaveTableLock(lock) ? lock.toIntention() : null;
+            if (intention != null && !passedIntentions.contains(intention) && !rules.isUnavailable(id, lock)) {
+                if (rules.needsTableWait(holder, intention)) {
+                    return new LockEvent.TableLocked(id, request.requestId(), intention);
+                }
+                passedIntentions.add(intention);
             }
 
             boolean isAvailable = !rules.mayHaveLock(lock)
-                    || (passesScans ? tryPreemptLocks(id, lock) : !rules.hasConflict(id, lock));
+                    || (passesScans ? tryPreemptLocks(holder, lock, passedIntentions) : !rules.hasConflict(id, lock));
             boolean isHeld = rules.isHeld(id, lock);
             if ((!isAvailable && !isHeld)
                     || rules.hasConflictingHolder(id, lock)
@@ -130,7 +133,6 @@ final class LockScheduler {
         QueuedRequest request = holder.queuedRequest;
         if (request != null) {
             removeRequest(request);
-            request.awaitedLocks.forEach(lock -> queues.collectUnblocked(lock, request, grantCandidates));
         }
     }
 
@@ -141,13 +143,44 @@ final class LockScheduler {
         capacity.changeUsage(1, lock.getKeyBytes());
     }
 
+    /** Adds a request that waits, without a check for cycles. */
     void addRequest(QueuedRequest request) {
         queues.addRequest(request);
+        retainRequest(request);
+        grantCandidates.addRequest(request);
+    }
+
+    /** This takes as long as the holder has locks, so a request that passes its queue at once omits it. */
+    private void retainRequest(QueuedRequest request) {
+        // The copy keeps a view from retaining the whole command.
+        request.remainingLocks = List.copyOf(request.remainingLocks);
+        request.holder.waitingRequest = request;
         granted.getKeyLocks().updateStates(request.holder, null);
         capacity.changeUsage(request, 1);
     }
 
+    /** Returns false if nothing blocks {@code request}. */
+    private boolean tryWatchBlocker(QueuedRequest request) {
+        QueuedRequest predecessor = queues.findPredecessor(request);
+        if (predecessor != null) {
+            grantCandidates.watchPredecessor(request, predecessor);
+            return true;
+        }
+        for (Lock awaited : request.awaitedLocks) {
+            granted.prepareSearch(awaited);
+            if (granted.hasBlockingLock(request, awaited, (blocker, lock) -> {
+                grantCandidates.watchLock(request, blocker, lock);
+                return true;
+            })) {
+                granted.recordBlockedSearch(awaited);
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock updateLock) {
+        var cycles = new CycleDetector(rules);
         for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
             endIndex = findEndOfGroup(locks, index);
             if (endIndex == index + 1 && tryAcquireLock(holder, locks.get(index))) {
@@ -156,15 +189,16 @@ final class LockScheduler {
             List<Lock> missingLocks = locks.subList(index, endIndex).stream()
                     .filter(lock -> !rules.isHeld(holder.transactionId, lock))
                     .toList();
-            // The copy keeps a view from retaining the whole request.
             QueuedRequest request = enqueueRequest(
                     holder,
                     missingLocks,
-                    List.copyOf(locks.subList(endIndex, locks.size())),
+                    locks.subList(endIndex, locks.size()),
                     precedesWaiters(holder, locks.get(index), updateLock)
                             ? chooseHeadRank(holder, locks.get(index))
-                            : chooseRank(holder, missingLocks));
-            if (rules.isBlocked(request)) {
+                            : chooseRank(holder, missingLocks),
+                    cycles);
+            if (tryWatchBlocker(request)) {
+                retainRequest(request);
                 releaseUnneededLocks(holder, releasedLocks, locks.subList(0, index));
                 beginWait(request);
                 return;
@@ -226,25 +260,22 @@ final class LockScheduler {
     }
 
     private long chooseRank(LockHolder holder, List<Lock> awaitedLocks) {
-        long[] rank = {QueuedRequest.HEAD_RANK + 1};
+        long rank = QueuedRequest.HEAD_RANK + 1;
         for (Lock lock : awaitedLocks) {
-            rank[0] = Math.max(rank[0], queues.chooseRank(holder.memberId, lock));
             // Nothing records which nodes have had the current turn, so every node queues for the next one.
             // The holders of increment and reference locks, of which there can be thousands, take no turns.
             Lock probe = lock.mode().includes(RowLockMode.INCREMENT) ? lock.withMode(RowLockMode.INCREMENT) : lock;
-            var _ = granted.hasConflict(probe, (other, _) -> {
-                rank[0] = Math.max(rank[0], other.grantRank + 1);
-                return false;
-            });
+            granted.prepareSearch(probe);
+            rank = rules.findRankAfterHolders(probe, Math.max(rank, queues.chooseRank(holder.memberId, lock)));
         }
-        return rank[0];
+        return rank;
     }
 
     private QueuedRequest enqueueRequest(
-            LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank) {
+            LockHolder holder, List<Lock> awaitedLocks, List<Lock> remainingLocks, long rank, CycleDetector cycles) {
         var request = new QueuedRequest(rules.version(), holder, awaitedLocks, remainingLocks, rank, ++arrivalCount);
-        addRequest(request);
-        if (queues.hasPredecessor(request) && !findCycle(request).isEmpty()) {
+        queues.addRequest(request);
+        if (queues.findPredecessor(request) != null && cycles.closesCycle(request)) {
             queues.passWaiters(request);
         }
         return request;
@@ -257,12 +288,7 @@ final class LockScheduler {
         if (holder.queuedRequest == null) {
             return;
         }
-        // Upgrades now pass these; see QueuedRequest.waitsForGrant.
-        for (int index = 0; index < holder.getLockCount(); index++) {
-            if (queues.mayHaveRequest(holder, index) && QueuedRequest.isPassable(holder.getLock(index))) {
-                queues.collectUnblocked(holder.getLock(index), null, grantCandidates);
-            }
-        }
+        grantCandidates.handleWait(holder);
         listener.onEvent(
                 holder.memberId,
                 new LockEvent.Queued(
@@ -272,38 +298,40 @@ final class LockScheduler {
                         holder.identity.isSingleStatement()));
     }
 
-    private List<WaitForGraph.Edge> findCycle(QueuedRequest request) {
-        return rules.mayCloseCycle(request) ? new WaitForGraph(queues).findCycle(request) : List.of();
-    }
-
-    private void breakCycles(LockHolder holder) {
-        while (holder.queuedRequest != null) {
-            List<WaitForGraph.Edge> cycle = findCycle(holder.queuedRequest);
-            if (cycle.isEmpty()) {
-                return;
+    /** One request can close a cycle with each of thousands of statements, so this does not recurse. */
+    private void breakCycles(LockHolder firstHolder) {
+        Deque<LockHolder> holders = new ArrayDeque<>(List.of(firstHolder));
+        while (!holders.isEmpty()) {
+            QueuedRequest request = holders.element().queuedRequest;
+            if (request == null || !new CycleDetector(rules).closesCycle(request)) {
+                holders.pop();
+                continue;
             }
-            breakCycle(cycle);
+            LockHolder moved = breakCycle(WaitForGraph.findCycle(queues, request));
+            if (moved != null) {
+                holders.push(moved);
+            }
         }
     }
 
     /**
      * Lets a request of {@code cycle} pass the waiters in its queue, or a waiting holder. Otherwise it fails the request of a
      * statement that locks tables or of one that yields, which repeat it, or else the request that has closed the cycle.
+     * Returns the holder whose request it has moved, which may have closed further cycles.
      */
-    private void breakCycle(List<WaitForGraph.Edge> cycle) {
+    private @Nullable LockHolder breakCycle(List<WaitForGraph.Edge> cycle) {
         WaitForGraph.Edge passedEdge = Iterables.tryFind(cycle, WaitForGraph.Edge::isSoft)
                 .or(Iterables.tryFind(cycle, edge -> edge.waiter().waitsForPassableLock(edge.blocker())))
                 .orNull();
         if (passedEdge != null) {
             queues.passWaiters(passedEdge.waiter());
-            grantCandidates.add(passedEdge.waiter());
-            return;
+            grantCandidates.addRequest(passedEdge.waiter());
+            return null;
         }
         List<QueuedRequest> waiters = Lists.transform(cycle, WaitForGraph.Edge::waiter);
         QueuedRequest victim = Iterables.tryFind(
                         waiters,
-                        request -> request.awaitedLocks.getFirst().isTableLock()
-                                || request.holder.findLock(Lock::isTableLock) != null)
+                        request -> request.awaitedLocks.getFirst().isTableLock() || request.holder.hasTableLock())
                 .or(Iterables.tryFind(waiters, request -> request.holder.identity.isYielding()))
                 .or(waiters.getFirst());
         boolean isAmongStatements = waiters.stream().allMatch(request -> request.holder.identity.isSingleStatement());
@@ -313,28 +341,39 @@ final class LockScheduler {
                 holder.memberId,
                 new LockEvent.Deadlocked(
                         holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst(), isAmongStatements));
-        if (holder.identity.isYielding()) {
-            // Otherwise each waiter ahead of it would get the victim's row, and then yield too.
-            moveToHead(
-                    Iterables.find(cycle, edge -> edge.blocker().equals(holder)).waiter());
+        if (!holder.identity.isYielding()) {
+            return null;
         }
+        // Otherwise each waiter ahead of it would get the victim's row, and then yield too.
+        QueuedRequest waiter =
+                Iterables.find(cycle, edge -> edge.blocker().equals(holder)).waiter();
+        moveToHead(waiter);
+        return waiter.holder;
     }
 
     private void moveToHead(QueuedRequest request) {
         cancelWait(request.holder);
-        QueuedRequest moved =
-                enqueueRequest(request.holder, request.awaitedLocks, request.remainingLocks, QueuedRequest.HEAD_RANK);
-        grantCandidates.add(moved);
-        breakCycles(request.holder);
+        QueuedRequest moved = enqueueRequest(
+                request.holder,
+                request.awaitedLocks,
+                request.remainingLocks,
+                QueuedRequest.HEAD_RANK,
+                new CycleDetector(rules));
+        retainRequest(moved);
+        grantCandidates.addRequest(moved);
     }
 
     /** Returns false if {@code lock} is unavailable, and otherwise ends the preemptible locks of others on it. */
-    private boolean tryPreemptLocks(long transactionId, Lock lock) {
-        if (rules.isUnavailable(transactionId, lock)) {
+    private boolean tryPreemptLocks(LockHolder requester, Lock lock, Set<Lock> passedIntentions) {
+        if (rules.isUnavailable(requester.transactionId, lock)) {
             return false;
         }
         List<LockHolder> preempted = new ArrayList<>();
-        var _ = granted.hasConflict(lock, (other, _) -> other.transactionId != transactionId && !preempted.add(other));
+        var _ = granted.hasConflict(lock, requester, (other, _) -> !preempted.add(other));
+        if (preempted.stream().anyMatch(holder -> holder.queuedRequest != null)) {
+            // A table lock may have waited for the requester only through such a holder.
+            passedIntentions.clear();
+        }
         // The order of the search differs between nodes.
         preempted.sort(Comparator.comparingLong(holder -> holder.transactionId));
         preempted.forEach(this::preemptLock);
@@ -354,8 +393,6 @@ final class LockScheduler {
             var request = new QueuedRequest(
                     rules.version(), holder, List.of(lock), List.of(), QueuedRequest.HEAD_RANK, ++arrivalCount);
             addRequest(request);
-            // The preempting request may get no lock after all.
-            grantCandidates.add(request);
         }
     }
 
@@ -377,7 +414,7 @@ final class LockScheduler {
         }
         Set<Lock> unneededLocks = new HashSet<>(releasedLocks);
         for (Lock kept : keptLocks) {
-            var _ = granted.hasCoveringLock(holder, kept, (_, lock) -> {
+            var _ = holder.hasCoveringLock(kept, lock -> {
                 unneededLocks.remove(lock);
                 return false;
             });
@@ -388,19 +425,17 @@ final class LockScheduler {
     private void releaseIndexes(LockHolder holder, IntPredicate isReleased) {
         int oldCount = holder.getLockCount();
         long oldBytes = holder.getKeyBytes();
-        for (int index = 0; index < oldCount; index++) {
-            if (queues.mayHaveRequest(holder, index) && isReleased.test(index)) {
-                queues.collectUnblocked(holder.getLock(index), null, grantCandidates);
-            }
-        }
         granted.removeLocks(holder, isReleased);
+        if (holder.getLockCount() < oldCount) {
+            grantCandidates.handleRelease(holder);
+        }
         queues.updateRequest(holder);
         capacity.changeUsage(holder.getLockCount() - oldCount, holder.getKeyBytes() - oldBytes);
     }
 
     private void grantRequest(QueuedRequest request) {
         LockHolder holder = request.holder;
-        holder.grantRank = Math.max(holder.grantRank, request.rank);
+        rules.holders().raiseGrantRank(holder, request.rank);
         for (Lock lock : request.awaitedLocks) {
             if (lock.flag().endsAtGrant()) {
                 cancelWait(holder);
@@ -413,8 +448,12 @@ final class LockScheduler {
 
     private void removeRequest(QueuedRequest request) {
         queues.removeRequest(request);
-        granted.getKeyLocks().updateStates(request.holder, request);
-        capacity.changeUsage(request, -1);
+        grantCandidates.removeRequest(request);
+        if (request.holder.waitingRequest != null) {
+            request.holder.waitingRequest = null;
+            granted.getKeyLocks().updateStates(request.holder, request);
+            capacity.changeUsage(request, -1);
+        }
     }
 
     private void grantLock(LockHolder holder, Lock lock) {

@@ -307,7 +307,7 @@ public final class LockTableReader {
                 if (granted.needsScan(probe)) {
                     scannedRanges.add(Range.closedOpen(new RowKey(probe.key()), new RowKey(probe.getExclusiveEnd())));
                     scannedKeyspaceIds.add(probe.keyspaceId());
-                    var _ = granted.getRangeLocks().hasConflict(probe, search);
+                    var _ = granted.getRangeLocks().hasConflict(probe, null, search);
                 } else {
                     var _ = granted.hasConflict(probe, search);
                 }

@@ -2,10 +2,11 @@ package io.blipdb.replication.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ final class OverflowLocks {
     private record Group(RowLockMode mode, GrantState state) {}
 
     /** No group is empty. */
-    private final Map<Group, ListMultimap<LockHolder, Lock>> locksByGroup = new LinkedHashMap<>();
+    private final Map<Group, SequencedMap<LockHolder, List<Lock>>> locksByGroup = new LinkedHashMap<>();
 
     boolean isEmpty() {
         return locksByGroup.isEmpty();
@@ -26,15 +27,17 @@ final class OverflowLocks {
         return locksByGroup.keySet().stream().anyMatch(group -> group.state == state);
     }
 
-    /** Searches the locks that conflict with {@code probe}, except those from {@code omittedState} on. */
+    /** Searches the locks that conflict with {@code probe}, except those from {@code omittedState} on. It starts with the latest holders, which tend to end last. */
     boolean hasConflict(Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
         for (var locksOfGroup : locksByGroup.entrySet()) {
             Group group = locksOfGroup.getKey();
             if ((omittedState == null || group.state.precedes(omittedState))
                     && !group.mode.isCompatibleWith(probe.mode())) {
-                for (Map.Entry<LockHolder, Lock> entry : locksOfGroup.getValue().entries()) {
-                    if (entry.getValue().conflictsWith(probe) && predicate.test(entry.getKey(), entry.getValue())) {
-                        return true;
+                for (var locksOfHolder : locksOfGroup.getValue().reversed().entrySet()) {
+                    for (Lock lock : locksOfHolder.getValue()) {
+                        if (lock.conflictsWith(probe) && predicate.test(locksOfHolder.getKey(), lock)) {
+                            return true;
+                        }
                     }
                 }
             }
@@ -44,8 +47,8 @@ final class OverflowLocks {
 
     /** Searches the locks of {@code holder}. */
     boolean hasLock(LockHolder holder, LockPredicate predicate) {
-        for (ListMultimap<LockHolder, Lock> locks : locksByGroup.values()) {
-            for (Lock lock : locks.get(holder)) {
+        for (Map<LockHolder, List<Lock>> locks : locksByGroup.values()) {
+            for (Lock lock : locks.getOrDefault(holder, List.of())) {
                 if (predicate.test(holder, lock)) {
                     return true;
                 }
@@ -57,20 +60,20 @@ final class OverflowLocks {
     void addLock(LockHolder holder, Lock lock) {
         locksByGroup
                 .computeIfAbsent(
-                        new Group(lock.mode(), GrantState.of(holder, lock)),
-                        _ -> MultimapBuilder.linkedHashKeys().arrayListValues(2).build())
-                .put(holder, lock);
+                        new Group(lock.mode(), GrantState.of(holder.waitingRequest, lock)), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(holder, _ -> new ArrayList<>(2))
+                .add(lock);
     }
 
     void removeLock(LockHolder holder, Lock lock) {
-        removeLock(holder, lock, GrantState.of(holder, lock));
+        removeLock(holder, lock, GrantState.of(holder.waitingRequest, lock));
     }
 
     /** Moves {@code lock}, if it is here, after the request of its holder has changed from {@code oldRequest}. */
     void updateState(LockHolder holder, Lock lock, @Nullable QueuedRequest oldRequest) {
         GrantState oldState = GrantState.of(oldRequest, lock);
-        ListMultimap<LockHolder, Lock> locks = locksByGroup.get(new Group(lock.mode(), oldState));
-        if (locks != null && locks.containsEntry(holder, lock)) {
+        Map<LockHolder, List<Lock>> locks = locksByGroup.get(new Group(lock.mode(), oldState));
+        if (locks != null && locks.getOrDefault(holder, List.of()).contains(lock)) {
             addLock(holder, lock);
             removeLock(holder, lock, oldState);
         }
@@ -78,8 +81,8 @@ final class OverflowLocks {
 
     private void removeLock(LockHolder holder, Lock lock, GrantState state) {
         var group = new Group(lock.mode(), state);
-        ListMultimap<LockHolder, Lock> locks = requireNonNull(locksByGroup.get(group));
-        locks.remove(holder, lock);
+        Map<LockHolder, List<Lock>> locks = requireNonNull(locksByGroup.get(group));
+        locks.computeIfPresent(holder, (_, held) -> held.remove(lock) && held.isEmpty() ? null : held);
         if (locks.isEmpty()) {
             locksByGroup.remove(group);
         }

@@ -3,6 +3,8 @@ package io.blipdb.replication.lock;
 import io.blipdb.group.VersionRange;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link LockCommand.Acquire} that has yet to be granted. */
 final class QueuedRequest {
@@ -21,8 +23,8 @@ final class QueuedRequest {
     /** One lock, or consecutive table locks. Those are granted together, so their requester holds none while it waits. */
     final List<Lock> awaitedLocks;
 
-    /** The locks that follow {@link #awaitedLocks}. */
-    final List<Lock> remainingLocks;
+    /** The locks that follow {@link #awaitedLocks}. Until it waits, they are a view of the whole command. */
+    List<Lock> remainingLocks;
 
     /** Nodes take turns in a queue: the waiters of one node have consecutive ranks. */
     final long rank;
@@ -32,8 +34,18 @@ final class QueuedRequest {
     /** Set where waiting behind the other waiters would be a deadlock, as for the upgrade of a shared lock. */
     boolean passesWaiters;
 
-    /** See {@link LockHolder#isUpgrade}. Its {@link KeyQueue} keeps it current. */
+    /** See {@link LockHolder#isUpgrade}. The {@link WaitQueues} keep it current. */
     boolean isUpgrade;
+
+    /** Its entries in the index of the {@link WaitQueues}. */
+    List<IndexedLock> indexedLocks = List.of();
+
+    // See GrantCandidates.
+    @Nullable
+    Set<QueuedRequest> watchers;
+
+    @Nullable
+    Set<QueuedRequest> containingWatchers;
 
     private final RuleVersion version;
 
@@ -84,7 +96,7 @@ final class QueuedRequest {
                         != null;
     }
 
-    private boolean upgradesKey(byte[] key) {
+    boolean upgradesKey(byte[] key) {
         return !awaitedLocks.getFirst().awaitsEscrow() && holder.holdsIncrement(key);
     }
 

@@ -82,8 +82,8 @@ final class SharedLockTable {
             // A delta without a reservation has not been checked against those of others.
             if (rules.granted().getEscrows().hasReservations(delta.key())
                     && (committer == null
-                            || committer.findLock(lock -> lock.escrow() != null && lock.containsKey(delta.key()))
-                                    == null)) {
+                            || !committer.hasKeyLock(
+                                    Lock.ofKey(delta.key(), RowLockMode.INCREMENT), lock -> lock.escrow() != null))) {
                 return Access.ofKey(AccessKind.DELTA, delta.key(), 0);
             }
         }
@@ -111,7 +111,7 @@ final class SharedLockTable {
     }
 
     private void prepareSearch(Lock lock) {
-        if (table.getRules().granted().needsScan(lock)) {
+        if (table.getRules().granted().needsPreparation(lock)) {
             changeTable(current -> current.getRules().granted().prepareSearch(lock));
         }
     }

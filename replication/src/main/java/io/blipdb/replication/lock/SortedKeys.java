@@ -23,7 +23,7 @@ final class SortedKeys {
     /** {@code high} and {@code low} are those of a {@link SearchKey}, and spare most comparisons the load of {@code key}. */
     private record Entry(long high, long low, byte[] key, int keyHash) implements Comparable<Entry> {
         static Entry of(byte[] key, int keyHash) {
-            var prefix = SearchKey.of(key.length <= MAX_KEY_BYTES ? key : Arrays.copyOf(key, MAX_KEY_BYTES));
+            var prefix = SearchKey.of(Keys.truncateKey(key, MAX_KEY_BYTES));
             return new Entry(prefix.high(), prefix.low(), prefix.bytes(), keyHash);
         }
 

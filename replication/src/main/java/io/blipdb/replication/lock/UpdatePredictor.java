@@ -22,12 +22,13 @@ public final class UpdatePredictor {
             .asMap();
 
     public boolean predictsUpdate(byte[] key, long columnMask) {
-        return scores.getOrDefault(new Read(new RowKey(key), columnMask), 0) >= MIN_PREDICTING_SCORE;
+        return scores.getOrDefault(new Read(ContentionTracker.createTrackedKey(key), columnMask), 0)
+                >= MIN_PREDICTING_SCORE;
     }
 
     public void recordOutcome(byte[] key, long columnMask, boolean updated) {
         scores.compute(
-                new Read(new RowKey(key), columnMask),
+                new Read(ContentionTracker.createTrackedKey(key), columnMask),
                 (_, score) -> Math.clamp((score == null ? 0L : score) + (updated ? 1 : -1), 0, MAX_SCORE));
     }
 }
