@@ -58,3 +58,10 @@ A file system without a single block device has neither, and keeps the earlier l
 A witness of release 0.3.0 has no id and is trusted once, so an upgrade is no reboot.
 
 **Cost.** Unmounting the volume counts as a reboot. **Tests.** `VolumeAttachmentTest`, `MappedWitnessTest`. The five real processes now wait for the holders.
+
+## File systems without an attachment id: fixed
+
+`stale_witness_without_block_device`, from a review of the documented assumptions. A witness now confirms a disk only if the kernel shows an id that changes with every mount: the directory of ext4 or XFS in `/sys/fs`. `diskseq` alone does not
+change for a shared disk. A memory file system cannot run elsewhere, and has its device number. On all others the witness still exposes an older disk, but every start counts as a reboot, which the node logs.
+
+**Cost.** There, a restart of all members needs all members, or `confirm-disk`. **Test.** `MappedWitnessTest.stateOfAVolumeWithoutAnIdKeepsItsPositionsAndConfirmsNothing`.

@@ -12,7 +12,15 @@ public final class Epochs {
 
     private static final long MAX_OFFSET = 1L << 14;
 
+    /** The sum of about 500 random offsets. It leaves room for 2,000 promotions. */
+    private static final long PROMOTION_OFFSET = 1L << 52;
+
     private Epochs() {}
+
+    /** Returns an epoch above those that the cluster of {@code epoch} may have reached without this node. */
+    public static long addPromotionOffset(long epoch) {
+        return Math.addExact(epoch, PROMOTION_OFFSET);
+    }
 
     /** Returns a higher epoch with the number and owner of {@code epoch}, chosen by the non-negative {@code randomId}. */
     public static long addRandomOffset(long epoch, long randomId) {

@@ -69,7 +69,7 @@ public final class LearnerGossip {
             announcedLearners = learners;
             links.setTransferPeers(learners.stream()
                     .map(Learner::toMember)
-                    .map(PeerAddress::of)
+                    .map(node -> PeerAddress.of(node, List.of()))
                     .toList());
         }
         removals.removeIf(this::tryCompleteRemoval);

@@ -86,7 +86,7 @@ final class Sources {
         List<Member> known = Stream.concat(members.stream(), learners.stream()).toList();
         if (!known.equals(knownNodes)) {
             knownNodes = known;
-            links.setTransferPeers(known.stream().map(PeerAddress::of).toList());
+            links.setTransferPeers(listAddresses(known));
         }
         List<Member> dialed =
                 includesLearners ? known.stream().filter(this::mayBeSource).toList() : members;
@@ -95,7 +95,7 @@ final class Sources {
             sourcesById.values().removeIf(source -> !dialed.contains(source.node));
             dialed.forEach(node ->
                     sourcesById.computeIfAbsent(node.id(), _ -> new Source(node, context.clock(), context.timeouts())));
-            links.setSources(dialed.stream().map(PeerAddress::of).toList());
+            links.setSources(listAddresses(dialed));
         }
     }
 
@@ -110,6 +110,12 @@ final class Sources {
     boolean isStandby(int nodeId) {
         Learner learner = getMembership().roster().findLearner(nodeId);
         return learner != null && learner.hasRole(LearnerRole.STANDBY);
+    }
+
+    private List<PeerAddress> listAddresses(List<Member> nodes) {
+        return nodes.stream()
+                .map(node -> PeerAddress.of(node, getMembership().roster().revocations()))
+                .toList();
     }
 
     /** A standby is typically far away, so only another standby copies from it. */

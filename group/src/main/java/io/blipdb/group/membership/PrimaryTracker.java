@@ -96,7 +96,8 @@ public final class PrimaryTracker {
 
     /** Under load the member never has everything, so it suffices to have applied what was committed a moment ago. */
     private boolean hasCaughtUp() {
-        if (deliverer.getAppliedSeqno() < catchUpTargetSeqno) {
+        if (deliverer.getAppliedSeqno()
+                < Math.min(catchUpTargetSeqno, context.peers().findHighestCommittedSeqno())) {
             return false;
         }
         if (!clock.hasElapsed(catchUpTargetNanos, context.timeouts().settleNanos())) {

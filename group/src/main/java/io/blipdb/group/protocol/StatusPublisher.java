@@ -153,7 +153,7 @@ final class StatusPublisher {
                 membership.removedMembers().stream()
                         .map(this::createMemberStatus)
                         .toList(),
-                context.peers().createQuorumRule(),
+                context.peers().createQuorumRule(membership),
                 membership.roster().learners().stream()
                         .map(learner -> createLearnerStatus(learner, progress))
                         .toList(),

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * data volume that the state was written for.
  */
 public final class MappedWitness implements Witness {
-    /** The attachment id of a volume whose driver has none, and in a file of a release up to 0.3.0. */
+    /** The attachment id of a volume that has none, and in a file of a release up to 0.3.0. */
     public static final long UNKNOWN_ATTACHMENT = 0;
+
+    /** Stored for a volume without an id, so that its file is not taken for one of such a release. */
+    private static final long UNIDENTIFIED_ATTACHMENT = -1;
 
     private static final int ATTACHMENT_OFFSET = Long.BYTES;
     private static final int SLOT_BYTES = 64;
@@ -30,7 +33,7 @@ public final class MappedWitness implements Witness {
 
     private final ByteBuffer memory;
 
-    /** {@code attachmentId} must change whenever the data volume is attached to this machine again. */
+    /** {@code attachmentId} must change whenever the data volume is attached to this machine again. Without one, no earlier state confirms the disk. */
     public MappedWitness(Path file, long attachmentId) throws IOException {
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
             if (channel.size() != FILE_BYTES) {
@@ -41,11 +44,13 @@ public final class MappedWitness implements Witness {
         }
         long previousAttachmentId = memory.getLong(ATTACHMENT_OFFSET);
         State state = readState();
-        if (state != null && previousAttachmentId != UNKNOWN_ATTACHMENT && previousAttachmentId != attachmentId) {
+        boolean hasStayedAttached = attachmentId != UNKNOWN_ATTACHMENT
+                && (previousAttachmentId == UNKNOWN_ATTACHMENT || previousAttachmentId == attachmentId);
+        if (state != null && !hasStayedAttached) {
             // The volume may have run on another machine. The state still exposes a disk that is older than it.
             writeState(state.withoutConfirmation());
         }
-        memory.putLong(ATTACHMENT_OFFSET, attachmentId);
+        memory.putLong(ATTACHMENT_OFFSET, attachmentId == UNKNOWN_ATTACHMENT ? UNIDENTIFIED_ATTACHMENT : attachmentId);
     }
 
     /** Makes the witness in {@code file} accept the next attachment. It is for fault injection, whose volume stays on its machine. */

@@ -6,6 +6,7 @@ import io.blipdb.group.Learner;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.format.VoterSet;
@@ -34,6 +35,7 @@ public final class Peers {
     private final Set<Integer> unlistedIds = new TreeSet<>();
 
     private Map<Integer, Member> membersById = Map.of();
+    private List<PeerAddress> announcedAddresses = List.of();
     private List<Peer> remotes = List.of();
     private @Nullable Membership connectedMembership;
     private boolean logCurrent;
@@ -130,9 +132,8 @@ public final class Peers {
         return replica.getMembership().isQuorum(voter -> satisfies(voter, condition), _ -> true);
     }
 
-    /** Returns {@link #isMajority} over member ids as of now, for use on any thread. */
-    public Predicate<Set<Integer>> createQuorumRule() {
-        Membership membership = replica.getMembership();
+    /** Returns {@link #isMajority} in {@code membership} over member ids as of now, for use on any thread. */
+    public Predicate<Set<Integer>> createQuorumRule(Membership membership) {
         Set<Voter> currentVoters = membership.voterSets().stream()
                 .flatMap(set -> set.voters().stream())
                 .filter(this::isCurrent)
@@ -249,12 +250,13 @@ public final class Peers {
                 .reduce(config.versions().newest(), Math::min);
     }
 
+    /** A higher seqno in an earlier epoch belongs to an abandoned history, and this log will never reach it. */
     public long findHighestCommittedSeqno() {
-        long seqno = replica.getCommitted().seqno();
+        LogPosition position = replica.getCommitted();
         for (Peer peer : remotes) {
-            seqno = Math.max(seqno, peer.getStatus().committed().seqno());
+            position = LogPosition.max(position, peer.getStatus().committed());
         }
-        return seqno;
+        return Math.max(position.seqno(), replica.getCommitted().seqno());
     }
 
     /** Drops the peers that the log does not list, now that it is known to be current. */
@@ -277,10 +279,14 @@ public final class Peers {
         transport.requireClusterVersion(
                 Math.max(VersionRange.OLDEST_PEER_VERSION, ReleaseFilter.getRequiredVersion(membership)));
         Map<Integer, Member> merged = mergeMembers(membership);
-        if (!merged.equals(membersById)) {
+        List<PeerAddress> addresses = merged.values().stream()
+                .map(member -> PeerAddress.of(member, membership.roster().revocations()))
+                .toList();
+        if (!merged.equals(membersById) || !addresses.equals(announcedAddresses)) {
             membersById = merged;
+            announcedAddresses = addresses;
             rebuildRemotes();
-            transport.setPeers(merged.values().stream().map(PeerAddress::of).toList());
+            transport.setPeers(addresses);
         }
     }
 

@@ -246,14 +246,20 @@ public final class Replica {
                 throw new DivergenceException("the store at %s conflicts with the log, which is committed through %s"
                         .formatted(position, committed));
             }
-            saveUnwitnessedEntries(Math.max(committed.seqno() + 1, log.getFirstSeqno()));
-            log.reset(position.seqno(), position.epoch());
-            forgetFragmentsAfter(0);
-            lastEpoch = position.epoch();
-            history.resetTo(position.seqno(), point.decodeMembership());
-            durability.markDirty();
+            restartLog(point);
         }
         commitThrough(Math.max(position.seqno(), log.getFirstSeqno() - 1));
+    }
+
+    /** Replaces the log by an empty one that continues after {@code point}. */
+    void restartLog(ResumePoint point) {
+        LogPosition position = point.position();
+        saveUnwitnessedEntries(Math.max(committed.seqno() + 1, log.getFirstSeqno()));
+        log.reset(position.seqno(), position.epoch());
+        forgetFragmentsAfter(0);
+        lastEpoch = position.epoch();
+        history.resetTo(position.seqno(), point.decodeMembership());
+        durability.markDirty();
     }
 
     /** Starts writing the commit position to the disk, unless it is unchanged. */

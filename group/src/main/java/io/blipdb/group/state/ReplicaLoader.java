@@ -60,6 +60,10 @@ final class ReplicaLoader {
         verifyDisk(replica, witnessed);
         replica.promiseEpoch(replica.getLast().epoch());
         replica.alignWithStore(point);
+        if (log.getLastSeqno() < storeSeqno && isSoleOrigin(metadata)) {
+            // The log will be padded, so a joiner must copy the store instead of replaying it.
+            replica.restartLog(point);
+        }
         replica.restoreHistory(membershipEntries, log.getFirstSeqno() - 1);
         CommitHint hint = CommitHint.decode(log.getRecoveredHint());
         if (hint.incarnation() == metadata.incarnation()) {
@@ -83,6 +87,14 @@ final class ReplicaLoader {
         }
         checkNotForeignSingleMember(replica.getMembership(), replica.getIncarnation());
         return replica;
+    }
+
+    /** Returns whether this start makes the local data the origin of a new cluster, without any other log. */
+    private boolean isSoleOrigin(Metadata metadata) {
+        return config.startMode() == StartMode.FORCE_NEW_CLUSTER
+                || (config.promotionId() != 0
+                        && Member.isLearnerId(metadata.memberId())
+                        && config.members().size() == 1);
     }
 
     private Witness.@Nullable State findWitnessedState(long incarnation) {
@@ -173,17 +185,20 @@ final class ReplicaLoader {
 
     /**
      * The standbys' logs are prefixes of one another. Under voters without incarnations only a unanimous election can follow,
-     * whose winner copies the longest. All derive the same cluster id, so they need no agreement beforehand.
+     * whose winner copies the longest. All derive the same cluster id, so they need no agreement beforehand. A standby that takes
+     * no part in that election may have later entries of the former cluster, which must never look better than the new ones.
      */
     private void promoteStandby(Replica replica, Metadata recovered, long storeSeqno) {
         if (Member.isLearnerId(recovered.memberId())) {
             checkState(
-                    log.getLastSeqno() >= storeSeqno,
-                    "the log of this standby ends at seqno %s, before its store at %s; start it with an empty data directory",
+                    log.getLastSeqno() >= storeSeqno || isSoleOrigin(recovered),
+                    "the log of this standby ends at seqno %s, before its store at seqno %s; empty its data directory only if the log"
+                            + " of another standby reaches that; otherwise delete the other [[member]] tables here, and add those machines later",
                     log.getLastSeqno(),
                     storeSeqno);
+            replica.promiseEpoch(Epochs.addPromotionOffset(replica.getPromisedEpoch()));
+            padLog(replica, storeSeqno);
             long oldId = replica.getClusterId();
-
             long clusterId =
                     (config.promotionId() & (Voter.COPIED_LOG_BIT - 1) & ~LINEAGE_MASK) | (oldId & LINEAGE_MASK);
             replica.adoptMemberIdentity(
@@ -205,15 +220,19 @@ final class ReplicaLoader {
         // The id changes first, so that a crash in between cannot leak the entry into the old cluster.
         replica.adoptForcedCluster(clusterId);
         replica.confirmDisk();
-        // No entry up to the store's seqno is delivered, so the new cluster's entries must follow it.
-        while (log.getLastSeqno() < seqno) {
-            replica.appendEntry(
-                    new LogEntry(log.getLastSeqno() + 1, replica.getPromisedEpoch(), Payloads.createEpochStart()));
-        }
+        padLog(replica, storeSeqno);
         replica.appendEntry(new LogEntry(seqno + 1, replica.getPromisedEpoch(), MembershipCodec.encode(unformed)));
         events.emit(
                 GroupEvent.Kind.WARNING,
                 "forced the new cluster %x; anything that the old cluster committed after seqno %d is lost"
                         .formatted(clusterId, seqno));
+    }
+
+    /** No entry up to the store's seqno is delivered, so the new cluster's entries must follow it. */
+    private void padLog(Replica replica, long storeSeqno) {
+        while (log.getLastSeqno() < storeSeqno) {
+            replica.appendEntry(
+                    new LogEntry(log.getLastSeqno() + 1, replica.getPromisedEpoch(), Payloads.createEpochStart()));
+        }
     }
 }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MappedWitnessTest {
     private static final Witness.State CONFIRMED_STATE =
@@ -40,8 +42,20 @@ class MappedWitnessTest {
     @Test
     void stateOfAnEarlierReleaseStaysConfirmed(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("witness");
-        new MappedWitness(file, MappedWitness.UNKNOWN_ATTACHMENT).writeState(CONFIRMED_STATE);
+        new MappedWitness(file, 7).writeState(CONFIRMED_STATE);
+        MappedWitness.forgetAttachment(file);
 
         assertThat(new MappedWitness(file, 8).readState()).isEqualTo(CONFIRMED_STATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {MappedWitness.UNKNOWN_ATTACHMENT, 8})
+    void stateOfAVolumeWithoutAnIdKeepsItsPositionsAndConfirmsNothing(long nextAttachmentId, @TempDir Path directory)
+            throws IOException {
+        Path file = directory.resolve("witness");
+        new MappedWitness(file, MappedWitness.UNKNOWN_ATTACHMENT).writeState(CONFIRMED_STATE);
+
+        assertThat(new MappedWitness(file, nextAttachmentId).readState())
+                .isEqualTo(new Witness.State(1, 0, 2, new LogPosition(3, 4), new LogPosition(3, 2), 0));
     }
 }

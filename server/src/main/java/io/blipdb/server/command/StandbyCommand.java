@@ -49,11 +49,20 @@ public final class StandbyCommand {
                 state.lastSeqno(),
                 listNames(state.standbys()),
                 name);
+        // The other standbys could not fetch the commits that only its store holds.
+        checkArgument(
+                state.storeSeqno() <= state.lastSeqno() || standbyNames.size() == 1,
+                "nothing was changed, because the log of %s ends at seqno %s, before its store at seqno %s; if the log of another standby reaches that, promote the others without %s, and otherwise promote it alone",
+                name,
+                state.lastSeqno(),
+                state.storeSeqno(),
+                name);
         List<Learner> standbys = state.standbys().stream()
                 .filter(standby -> standbyNames.contains(standby.getName()))
                 .toList();
         System.out.printf(
-                "The log of %s ends at seqno %d of cluster %x.%n", name, state.lastSeqno(), state.clusterId());
+                "The log of %s ends at seqno %d of cluster %x.%n",
+                name, Math.max(state.lastSeqno(), state.storeSeqno()), state.clusterId());
         listNames(state.standbys()).stream()
                 .filter(other -> !standbyNames.contains(other))
                 .forEach(other -> System.out.printf("Commits that only the standby %s has will be lost.%n", other));

@@ -25,8 +25,8 @@ public final class StandbyPromotion {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    /** The end of the local log, and the standbys that it lists, in the order of their ids. */
-    public record State(long clusterId, long lastSeqno, List<Learner> standbys) {}
+    /** The end of the local log, the store's seqno, and the standbys that it lists, in the order of their ids. */
+    public record State(long clusterId, long lastSeqno, long storeSeqno, List<Learner> standbys) {}
 
     private StandbyPromotion() {}
 
@@ -48,12 +48,13 @@ public final class StandbyPromotion {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
                 checkPrimaryStopped(runtime.getGroup().getStatus());
             }
+            GroupStatus status = runtime.getGroup().getStatus();
             CompletableFuture<Long> lastSeqno = runtime.readLastSeqno();
             CompletableFuture.anyOf(layers.getFailure(), lastSeqno).join();
-            GroupStatus status = runtime.getGroup().getStatus();
             return new State(
                     status.clusterId(),
                     lastSeqno.join(),
+                    status.appliedSeqno(),
                     status.learners().stream()
                             .map(LearnerStatus::learner)
                             .filter(learner -> learner.hasRole(LearnerRole.STANDBY))

@@ -13,10 +13,16 @@ public final class VolumeAttachment {
 
     /**
      * Returns an id that changes when the volume of {@code directory} is attached or mounted again, or {@link
-     * MappedWitness#UNKNOWN_ATTACHMENT} if its file system has no single block device, as with Btrfs, ZFS and NFS.
+     * MappedWitness#UNKNOWN_ATTACHMENT} if the kernel shows no such id, as for Btrfs, ZFS and NFS.
      */
     public static long readId(Path directory) throws IOException {
-        Path link = Path.of("/sys/dev/block", formatDeviceNumber((long) Files.getAttribute(directory, "unix:dev")));
+        long deviceNumber = (long) Files.getAttribute(directory, "unix:dev");
+        String type = Files.getFileStore(directory).type();
+        if (WitnessFile.MEMORY_FILE_SYSTEMS.contains(type)) {
+            // It cannot run on another machine.
+            return deviceNumber;
+        }
+        Path link = Path.of("/sys/dev/block", formatDeviceNumber(deviceNumber));
         if (!Files.exists(link)) {
             return MappedWitness.UNKNOWN_ATTACHMENT;
         }
@@ -29,12 +35,12 @@ public final class VolumeAttachment {
             hasher.putBytes(Files.readAllBytes(diskSequence));
         }
         // A shared disk stays attached while it runs elsewhere. Ext4 and XFS create this directory at each mount.
-        Path superblock =
-                Path.of("/sys/fs", Files.getFileStore(directory).type()).resolve(device.getFileName());
-        if (Files.exists(superblock)) {
-            hasher.putLong((long) Files.getAttribute(superblock, "unix:ino"));
-        }
-        return hasher.hash().asLong();
+        Path superblock = Path.of("/sys/fs", type).resolve(device.getFileName());
+        return Files.exists(superblock)
+                ? hasher.putLong((long) Files.getAttribute(superblock, "unix:ino"))
+                        .hash()
+                        .asLong()
+                : MappedWitness.UNKNOWN_ATTACHMENT;
     }
 
     /** Returns "major:minor" for a {@code dev_t}, whose layout is that of makedev(3). */

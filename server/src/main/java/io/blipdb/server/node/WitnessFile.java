@@ -22,7 +22,7 @@ public final class WitnessFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessFile.class);
 
     /** On any other file system the witness could be rolled back together with the data. */
-    private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
+    static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
 
     private WitnessFile() {}
 
@@ -42,8 +42,14 @@ public final class WitnessFile {
         try {
             prepareDirectory(file.resolveSibling(""));
             // A log directory that does not exist yet is created on the volume of the data directory.
-            return new MappedWitness(
-                    file, VolumeAttachment.readId(Files.exists(logDirectory) ? logDirectory : config.dataDirectory()));
+            long attachmentId =
+                    VolumeAttachment.readId(Files.exists(logDirectory) ? logDirectory : config.dataDirectory());
+            if (attachmentId == MappedWitness.UNKNOWN_ATTACHMENT) {
+                LOGGER.warn(
+                        "Each restart counts as a reboot, because the file system of {} does not show whether it has stayed mounted; ext4 and XFS do",
+                        logDirectory);
+            }
+            return new MappedWitness(file, attachmentId);
         } catch (IOException e) {
             if (config.runtimeDirectory().isPresent()) {
                 throw e;

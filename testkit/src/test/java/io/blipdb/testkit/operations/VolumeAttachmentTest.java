@@ -49,7 +49,12 @@ class VolumeAttachmentTest {
 
     @Test
     void fileSystemWithoutABlockDeviceHasNoId() throws IOException {
-        assertThat(VolumeAttachment.readId(Path.of("/dev/shm"))).isEqualTo(MappedWitness.UNKNOWN_ATTACHMENT);
+        assertThat(VolumeAttachment.readId(Path.of("/proc"))).isEqualTo(MappedWitness.UNKNOWN_ATTACHMENT);
+    }
+
+    @Test
+    void memoryFileSystemHasAnId() throws IOException {
+        assertThat(VolumeAttachment.readId(Path.of("/dev/shm"))).isNotEqualTo(MappedWitness.UNKNOWN_ATTACHMENT);
     }
 
     private static long readIdOfNewMount(String device, Path mountPoint) throws IOException {

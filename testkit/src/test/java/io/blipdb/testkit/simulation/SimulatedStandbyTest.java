@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
@@ -13,6 +14,7 @@ import io.blipdb.testkit.simulation.workload.Operation;
 import io.blipdb.testkit.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +142,34 @@ class SimulatedStandbyTest {
     }
 
     @Test
+    void outdatedStandbyCountsTheQuorumOfTheCurrentVoters() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode standby = addStandbys(test, 1).getFirst();
+            standby.kill();
+            // Large writesets make the catch-up take many round trips.
+            test.simulation.getWorkload().stop();
+            test.simulation.getWorkload().start(new Workload.Profile(50, List.of(Operation.Kind.INSERT), 1, 0));
+            test.runForMillis(3000);
+            long replacementSeqno = test.getStatus().committedSeqno();
+            for (SimulatedNode member : test.getNodes(1, 2)) {
+                member.losePower();
+                member.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+                test.cluster.startNode(member);
+                test.simulation.awaitCommits();
+                test.runForMillis(1000);
+            }
+
+            test.cluster.startNode(standby);
+            test.simulation.awaitCondition(
+                    "the standby has heard of the members",
+                    () -> standby.getStatus().members().stream().allMatch(GroupStatus.MemberStatus::reachable));
+
+            assertThat(standby.getStatus().appliedSeqno()).isLessThan(replacementSeqno);
+            assertThat(standby.getStatus().quorumRule()).accepts(Set.of(1, 2));
+        }
+    }
+
+    @Test
     void standbyOfTheOldClusterIsRefusedByThePromotedOne() {
         try (var test = new ScriptedCluster(3)) {
             List<SimulatedNode> standbys = addStandbys(test, 4);
@@ -151,6 +181,22 @@ class SimulatedStandbyTest {
 
             assertThat(standbys.getLast().getStatus().waitingReason())
                     .contains("its data directory belongs to cluster");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "repeated_promotion_reuses_cluster_id", message = "not to be equal")
+    void twoPromotionsOfTheSameStandbysFoundDifferentClusters() {
+        assertThat(promoteAfterLoad(100)).isNotEqualTo(promoteAfterLoad(2000));
+    }
+
+    /** Returns the id of the promoted cluster. */
+    private static long promoteAfterLoad(long loadMillis) {
+        try (var test = new ScriptedCluster(3)) {
+            List<SimulatedNode> standbys = addStandbys(test, 3);
+            test.runForMillis(loadMillis);
+            promoteStandbys(test, standbys);
+            return test.getStatus().clusterId();
         }
     }
 
