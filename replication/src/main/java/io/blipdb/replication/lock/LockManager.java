@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.group.VersionRange;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
@@ -585,7 +586,9 @@ public final class LockManager {
     public void onTick(AppliedState appliedState) {
         long nowNanos = ticker.read();
         contention.onTick(nowNanos);
-        boolean isPrimary = appliedState.isPrimary();
+        // A node that awaits its cluster version has no requests, but its peers need its heartbeats and its maintenance.
+        boolean isPrimary =
+                appliedState.isInPrimaryComponent() && appliedState.getClusterVersion() >= VersionRange.VERSION_5;
         changeRequests(completions -> {
             if (!isPrimary) {
                 requests.failAll(completions);

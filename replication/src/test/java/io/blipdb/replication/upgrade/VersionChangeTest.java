@@ -1,5 +1,10 @@
 package io.blipdb.replication.upgrade;
 
+import io.blipdb.replication.certification.AccessKind;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.lock.LockEntries;
+import java.util.List;
+import java.util.Map;
 import static io.blipdb.replication.testing.Rows.FIRST_COLUMN;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.createRow;
@@ -138,6 +143,26 @@ class VersionChangeTest extends ClusterFixture {
         cluster.advanceTime(Duration.ofSeconds(2));
         appendEntry(OLD_NODE_ID, encodeWrite(2, 22));
         assertThat(readLocalValue(2)).isEqualTo(22);
+    }
+
+    @Test
+    void upgradedMemberMaintainsTheLocksOfVersion5AndKeepsThemAcrossTheVersionChange() {
+        cluster.changeClusterVersion(VersionRange.VERSION_5);
+        appendEntry(1, LockEntries.encodeAcquisitions(Map.of(OWNER_ID, List.of(createLockingRead(1))), 1));
+
+        cluster.advanceTime(Duration.ofSeconds(11));
+        appendEntry(OLD_NODE_ID, encodeWrite(1, 11));
+        assertThat(readLocalValue(1)).as("a row that an earlier process has locked").isEqualTo(11);
+
+        cluster.getNode(OLD_NODE_ID).getGroup().setDelivering(false);
+        appendEntry(OLD_NODE_ID, LockEntries.encodeAcquisitions(Map.of(OWNER_ID + 1, List.of(createLockingRead(1))), 1));
+        cluster.changeClusterVersion(VersionRange.CURRENT_VERSION);
+        appendEntry(OLD_NODE_ID, encodeWrite(1, 12));
+        assertThat(readLocalValue(1)).as("a row that is locked since version 5").isEqualTo(11);
+    }
+
+    private static Access createLockingRead(int id) {
+        return Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), FIRST_COLUMN);
     }
 
     @Test

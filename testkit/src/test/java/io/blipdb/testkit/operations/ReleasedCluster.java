@@ -1,5 +1,6 @@
 package io.blipdb.testkit.operations;
 
+import io.blipdb.group.LearnerRole;
 import io.blipdb.server.config.MemberConfig;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -10,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Five nodes of release 0.3.0 in three zones, with a router of that release and one of this. */
+/** Five nodes of release 0.4.0 in three zones, with a router of that release and one of this. */
 final class ReleasedCluster implements AutoCloseable {
     private static final String LAUNCHER = System.getProperty("blipdb.releaseHome") + "/blipdb";
 
@@ -58,6 +59,15 @@ final class ReleasedCluster implements AutoCloseable {
             router.start();
             router.awaitReady(LocalCluster.READY_TIMEOUT);
         }
+    }
+
+    /** Starts a replica or standby of the earlier release. */
+    LocalNode startLearner(LearnerRole role, String name) throws IOException {
+        LocalNode learner = cluster.addLearner(role, name, "");
+        selectEarlierRelease(learner);
+        learner.start();
+        learner.awaitReady(LocalCluster.READY_TIMEOUT);
+        return learner;
     }
 
     List<LocalNode> getNodes() {

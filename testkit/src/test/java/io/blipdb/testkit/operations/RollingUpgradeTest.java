@@ -1,5 +1,6 @@
 package io.blipdb.testkit.operations;
 
+import io.blipdb.group.LearnerRole;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledIfSystemProperty(
         named = "blipdb.releaseHome",
         matches = ".+",
-        disabledReason = "scripts/test-upgrade builds release 0.3.0 and runs this test")
+        disabledReason = "scripts/test-upgrade builds release 0.4.0 and runs this test")
 @Timeout(900)
 class RollingUpgradeTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -80,8 +81,8 @@ class RollingUpgradeTest {
         assertThatThrownBy(() -> first.getAdminClient().fetchText("/ready")).hasMessageContaining("node4, node5");
         assertThatThrownBy(() -> executeSql(first, "SELECT * FROM shop.event"))
                 .hasFieldOrPropertyWithValue("errorCode", 1047)
-                .hasMessageContaining("the cluster still has version 4");
-        assertThat(runBlipDb(0, "member", "list", formatConfigOption(first))).containsPattern("node3 .* true +1 to 5");
+                .hasMessageContaining("the cluster still has version 5");
+        assertThat(runBlipDb(0, "member", "list", formatConfigOption(first))).containsPattern("node3 .* true +1 to 6");
         assertThatThrownBy(() -> executeSql(minority.getFirst(), "KILL 123456"))
                 .as("the answer of all members")
                 .hasFieldOrPropertyWithValue("errorCode", 1094);
@@ -93,7 +94,7 @@ class RollingUpgradeTest {
         Thread.sleep(3000);
         Operator.sendSignal("CONT", minority);
         load.waitForSales();
-        assertThat(first.getAdminClient().fetchStatus().clusterVersion()).isEqualTo(VersionRange.VERSION_4);
+        assertThat(first.getAdminClient().fetchStatus().clusterVersion()).isEqualTo(VersionRange.VERSION_5);
 
         endMinority("TERM");
         upgradeMinorityAndCheck();
@@ -114,6 +115,34 @@ class RollingUpgradeTest {
             assertThat(executeSql(holder, "SELECT RELEASE_LOCK('report')")).containsExactly("1");
         }
         upgradeMinorityAndCheck();
+    }
+
+    @Test
+    void replicasAndStandbysAreUpgradedBeforeOrAfterTheVersionChange() throws Exception {
+        LocalNode earlyReplica = cluster.startLearner(LearnerRole.REPLICA, "replica1");
+        LocalNode lateReplica = cluster.startLearner(LearnerRole.REPLICA, "replica2");
+        LocalNode standby = cluster.startLearner(LearnerRole.STANDBY, "standby1");
+        upgradeNode(earlyReplica);
+        upgradeMajority();
+        load.assertSalesAreIntact(lateReplica.getMember().getSqlAddress());
+
+        endMinority("TERM");
+
+        earlyReplica.awaitReady(LocalCluster.READY_TIMEOUT);
+        load.assertSalesAreIntact(earlyReplica.getMember().getSqlAddress());
+        assertThatThrownBy(() -> executeSql(lateReplica, "SELECT * FROM shop.event"))
+                .isInstanceOf(SQLException.class);
+        upgradeNode(lateReplica);
+        standby.stop();
+        ReleasedCluster.selectThisRelease(standby);
+        standby.start();
+        standby.awaitReady(LocalCluster.READY_TIMEOUT);
+        waitUntil(
+                "the standby has applied the version change",
+                () -> standby.getAdminClient().fetchStatus().clusterVersion() == VersionRange.CURRENT_VERSION);
+        upgradeMinorityAndCheck();
+        load.assertSalesAreExact(earlyReplica);
+        load.assertSalesAreExact(lateReplica);
     }
 
     @Test
@@ -171,7 +200,7 @@ class RollingUpgradeTest {
         upgradeNode(minority.getFirst());
         LocalNode last = minority.getLast();
         last.start();
-        Operator.waitForLogMessage(last, "needs 5; upgrade the earlier release");
+        Operator.waitForLogMessage(last, "needs 6; upgrade the earlier release");
         last.stop();
         executeSql(majority.getFirst(), "CREATE TABLE shop.poster (image LONGBLOB)");
         for (int index = 0; index < 100; index++) {

@@ -74,7 +74,7 @@ record Handshake(
                         receiverId,
                         localVersions,
                         versions.newest() < VersionRange.OLDEST_PEER_VERSION
-                                ? " on all members at once, since a rolling upgrade needs release 0.3.0"
+                                ? " on all members at once, since a rolling upgrade needs release 0.4.0"
                                 : "");
     }
 }

@@ -24,7 +24,7 @@ class HandshakeTest {
         var localVersions = new VersionRange(VersionRange.OLDEST_PEER_VERSION, VersionRange.CURRENT_VERSION);
 
         assertThat(Handshake.decode(encodeHandshake(new VersionRange(3, 3))).findVersionMismatch(localVersions))
-                .contains("on all members at once", "needs release 0.3.0");
+                .contains("on all members at once", "needs release 0.4.0");
     }
 
     @Test
