@@ -15,8 +15,11 @@ public interface DeltaEvaluator {
     /** Returns {@code value} after {@code delta}, or null if the guard is false or a result is out of range. */
     byte @Nullable [] applyDelta(byte[] value, byte[] delta);
 
-    /** Returns a short encoding of the guards and the effect of {@code delta}, or null if it reserves nothing. */
-    default byte @Nullable [] createReservation(byte[] delta) {
+    /**
+     * Returns a short encoding of the guards and the effect of {@code delta}, or null if it reserves nothing. The reservation does
+     * not apply after another that changes a column of {@code readMask}.
+     */
+    default byte @Nullable [] createReservation(byte[] delta, long readMask) {
         return null;
     }
 

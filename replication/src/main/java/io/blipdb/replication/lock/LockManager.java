@@ -1,12 +1,12 @@
 package io.blipdb.replication.lock;
 
-import io.blipdb.group.VersionRange;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Delivery;
 import io.blipdb.group.Group;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
@@ -290,18 +290,28 @@ public final class LockManager {
         if (!owner.hasSentCommand) {
             return;
         }
-        if (table.hasHolder(
-                owner.id,
-                holder -> holder.hasLocks() && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
-            // A move finds no holder without locks, which must not count as their loss.
-            owner.holdsAcknowledgedLocks = false;
-        }
+        recordRelease(owner, releasedLocks);
         List<Lock> heldLocks = locks.stream()
                 .filter(lock -> mayGetGrant || table.isGranted(owner.id, lock))
                 .toList();
         while (!heldLocks.isEmpty()) {
             var _ = releaseLocks(owner, heldLocks);
             heldLocks = heldLocks.subList(LockSets.countFittingLocks(heldLocks), heldLocks.size());
+        }
+    }
+
+    /** Releases {@code locks}, for which a request may still be in flight, without a wait. */
+    public void releaseUnconfirmedLocks(LockOwner owner, List<Lock> locks) {
+        recordRelease(owner, Set.copyOf(locks));
+        var _ = releaseLocks(owner, locks);
+    }
+
+    private void recordRelease(LockOwner owner, Set<Lock> releasedLocks) {
+        if (table.hasHolder(
+                owner.id,
+                holder -> holder.hasLocks() && holder.findLock(lock -> !releasedLocks.contains(lock)) == null)) {
+            // A move finds no holder without locks, which must not count as their loss.
+            owner.holdsAcknowledgedLocks = false;
         }
     }
 
@@ -586,7 +596,8 @@ public final class LockManager {
     public void onTick(AppliedState appliedState) {
         long nowNanos = ticker.read();
         contention.onTick(nowNanos);
-        // A node that awaits its cluster version has no requests, but its peers need its heartbeats and its maintenance.
+        // A node that awaits its cluster version has no requests, but its peers need its heartbeats and its
+        // maintenance.
         boolean isPrimary =
                 appliedState.isInPrimaryComponent() && appliedState.getClusterVersion() >= VersionRange.VERSION_5;
         changeRequests(completions -> {

@@ -1,10 +1,13 @@
 package io.blipdb.replication.transaction;
 
+import static io.blipdb.replication.transaction.SharedLists.append;
+import static io.blipdb.replication.transaction.SharedLists.concat;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.LockPolicy;
@@ -36,9 +39,14 @@ import org.jspecify.annotations.Nullable;
  * can commit in any order. The increment lock that it takes with its reservation keeps all other writes from the row.
  */
 final class CounterReservations {
-    /** The reservation {@code lock} for the last step of {@code delta}, which is the write at {@code writeIndex}. */
-    record Claim(GuardedDelta delta, int writeIndex, Lock lock) {}
+    /**
+     * The reservation {@code lock} for the last step of {@code delta}, which is the write at {@code writeIndex}.
+     *
+     * @param readMask the other columns of the row that the transaction has read, and that no delta may therefore change
+     */
+    record Claim(GuardedDelta delta, int writeIndex, Lock lock, long readMask) {}
 
+    private final TransactionData data;
     private final TransactionServices services;
     private final LockManager manager;
     private final DeltaEvaluator evaluator;
@@ -51,7 +59,11 @@ final class CounterReservations {
     /** The reservations whose deltas were rolled back. The next execution of their statement may use them again. */
     private final Set<Lock> unusedLocks = new LinkedHashSet<>();
 
+    /** The increment locks that executions of the current statement have requested. */
+    private List<Lock> statementIncrements = List.of();
+
     CounterReservations(TransactionData data) {
+        this.data = data;
         this.services = data.getServices();
         this.queue = new CounterQueue(data);
 
@@ -107,33 +119,40 @@ final class CounterReservations {
      * those, its commit is rejected, and its retry sees them or sends a lock command first.
      */
     @Nullable
-    Claim createClaim(GuardedDelta delta, int writeIndex) {
+    Claim createClaim(GuardedDelta delta, long columnMask, int writeIndex) {
         LockOwner owner = settings.getLockOwner();
         if (settings.getPolicy().kind().isSingleStatement()
                 && !owner.hasSentCommand()
                 && !manager.getTable().hasReservations(delta.key())) {
             return null;
         }
-        byte[] reservation = evaluator.createReservation(delta.steps().getLast());
+        long readMask = data.getTable().computeReadMask(delta.key()) & ~columnMask & ~ColumnMask.EXISTENCE;
+        byte[] reservation = evaluator.createReservation(delta.steps().getLast(), readMask);
         return reservation == null
                 ? null
                 : new Claim(
                         delta,
                         writeIndex,
                         Lock.ofKey(delta.key(), RowLockMode.INCREMENT)
-                                .withEscrow(new Escrow(owner.getId(), writeIndex, new RowKey(reservation))));
+                                .withEscrow(new Escrow(owner.getId(), writeIndex, new RowKey(reservation))),
+                        readMask);
     }
 
     boolean hasRoom(Claim claim) {
         return manager.getTable().hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
     }
 
-    /** Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. */
+    /**
+     * Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. The request
+     * releases {@code replacedLocks}.
+     */
     CompletableFuture<@Nullable Void> reserveDelta(
-            Claim claim, Supplier<RestartStatementException> restart, Step nextStep) {
+            Claim claim, List<Lock> replacedLocks, Supplier<RestartStatementException> restart, Step nextStep) {
         Lock heldLock = manager.getTable().findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
-                heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock), restart, nextStep);
+                heldLock == null ? claim : new Claim(claim.delta(), claim.writeIndex(), heldLock, claim.readMask()),
+                restart,
+                nextStep);
         if ((heldLock != null || settings.getLockOwner().isCopy())
                 && settings.getPolicy().isReplay()) {
             // The client has the answer already, and the later reservations have respected it. A copy relies on its
@@ -141,7 +160,12 @@ final class CounterReservations {
             attempt.recordUse();
             return nextStep.runStep();
         }
-        return attempt.publishReservation();
+        statementIncrements = append(statementIncrements, claim.lock().withEscrow(null));
+        return attempt.publishReservation(replacedLocks);
+    }
+
+    void endStatement() {
+        statementIncrements = List.of();
     }
 
     /** Follows the rollback of all writes but the first {@code writeCount}. */
@@ -161,15 +185,33 @@ final class CounterReservations {
         unusedLocks.clear();
     }
 
-    /** It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. */
+    /**
+     * It does not wait, since the release precedes later requests in the log. A replay may yet need those reservations. An increment
+     * lock that only a discarded execution has needed would make the next request for its row an upgrade, which passes other buyers.
+     */
     void releaseUnusedLocks() {
-        if (!unusedLocks.isEmpty() && !settings.getPolicy().isReplay()) {
-            LockOwner owner = settings.getLockOwner();
-            List<Lock> locks = unusedLocks.stream()
-                    .map(lock -> requireNonNullElse(manager.getTable().findHeldReservation(owner, lock), lock))
-                    .toList();
-            var _ = manager.releaseLocks(owner, locks);
-            unusedLocks.clear();
+        if ((unusedLocks.isEmpty() && statementIncrements.isEmpty())
+                || settings.getPolicy().isReplay()) {
+            return;
+        }
+        LockOwner owner = settings.getLockOwner();
+        TransactionTable table = data.getTable();
+        List<Lock> increments = List.of();
+        for (Lock lock : statementIncrements) {
+            if (table.findAccessIndex(table.getEntry(lock.key()), AccessKind.DELTA) == TableEntry.NO_ACCESS) {
+                increments = append(increments, lock);
+            }
+        }
+        if (unusedLocks.isEmpty() && increments.isEmpty()) {
+            return;
+        }
+        List<Lock> reservations = unusedLocks.stream()
+                .map(lock -> requireNonNullElse(manager.getTable().findHeldReservation(owner, lock), lock))
+                .toList();
+        manager.releaseUnconfirmedLocks(owner, concat(reservations, increments));
+        unusedLocks.clear();
+        if (!increments.isEmpty()) {
+            statementIncrements.removeAll(Set.copyOf(increments));
         }
     }
 
@@ -230,13 +272,13 @@ final class CounterReservations {
             writeIndexesByLock.put(claim.lock(), claim.writeIndex());
         }
 
-        CompletableFuture<@Nullable Void> publishReservation() {
+        CompletableFuture<@Nullable Void> publishReservation(List<Lock> replacedLocks) {
             recordUse();
             List<Lock> locks = listLocks(claim);
             LockPurpose purpose =
                     settings.getPolicy().kind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
-                    owner, locks, locks.subList(0, 1), purpose, settings.getLockWaitTimeoutNanos());
+                    owner, locks, locks.subList(0, 1), replacedLocks, purpose, settings.getLockWaitTimeoutNanos());
             return continueAfter(
                     grant == null ? null : snapshot.recordBarrier(queue.watchRequest(grant)),
                     this::checkAllReservations);
@@ -269,7 +311,9 @@ final class CounterReservations {
                     // The latest is the most likely to be withdrawn, and InnoDB would wait for all of them.
                     return awaitReservation(earlier.getLast());
                 }
-                return writeIndexesByLock.containsKey(claim.lock()) ? nextStep.runStep() : publishReservation();
+                return writeIndexesByLock.containsKey(claim.lock())
+                        ? nextStep.runStep()
+                        : publishReservation(List.of());
             });
         }
 

@@ -131,7 +131,11 @@ final class LockAcquisition {
                 case RESERVE_DELTA -> {
                     if (pending.reservation != null) {
                         return data.getReservations()
-                                .reserveDelta(pending.reservation, restarts::restartStaleStatement, this::resume);
+                                .reserveDelta(
+                                        pending.reservation,
+                                        listUnconfirmedReads(pending.reservation.lock()),
+                                        restarts::restartStaleStatement,
+                                        this::resume);
                     }
                     wait = null;
                 }
@@ -158,6 +162,15 @@ final class LockAcquisition {
             Prefetcher.loadObjects(frequentObjects);
             return resume();
         });
+    }
+
+    /** Returns the locks with which discarded executions have read {@code counter}. Two of their holders could not both increment it. */
+    private List<Lock> listUnconfirmedReads(Lock counter) {
+        return unconfirmedLocks.isEmpty() || isExecuting
+                ? List.of()
+                : unconfirmedLocks.stream()
+                        .filter(Lock.ofKey(counter.key(), RowLockMode.SHARED)::equals)
+                        .toList();
     }
 
     private CompletableFuture<@Nullable Void> resume() {
@@ -245,6 +258,10 @@ final class LockAcquisition {
             return null;
         }
         if (!newPlan.excludes() || newPlan.omitsHeldLocks()) {
+            if (plainReads != null && !newPlan.excludes() && data.findCounterQueue() != null) {
+                // The next execution may write the counter that this one has found exhausted.
+                unconfirmedLocks = concat(unconfirmedLocks, manager.getTable().listNewLocks(owner, plainReads));
+            }
             return acquireLocks(newPlan.request(), newPlan.neededLocks(), List.of(), newPlan.purpose());
         }
         return replaceLocks(newPlan.request(), newPlan.neededLocks(), LockPurpose.EXCLUSION);
@@ -390,12 +407,31 @@ final class LockAcquisition {
         if (!weakLocks.isEmpty()) {
             manager.requestWeakLocks(owner, weakLocks, requireNonNull(plan).purpose());
         }
+        if (!isSingleStatement()) {
+            requestOmittedReferences(requireNonNull(plan));
+        }
         ParentLocks parents = data.findParentLocks();
         if (parents != null) {
             parents.removeRequiredLocks();
         }
         statement.endExecution();
         return ReplicatedTransaction.COMPLETED;
+    }
+
+    /** A statement without another explicit lock, such as a failed one, and a replay take their reference locks as weak ones. */
+    private void requestOmittedReferences(LockPlan currentPlan) {
+        List<Lock> references = concat(pending.references, pending.replayedReferences);
+        if (references.isEmpty()) {
+            return;
+        }
+        if (currentPlan.countReferences() < references.size()) {
+            List<Lock> locks = manager.findWeakLocks(owner, List.of(), references, false);
+            if (locks == null || !(locks.isEmpty() || settings.hasRoom(locks))) {
+                return;
+            }
+            manager.requestWeakLocks(owner, locks, currentPlan.purpose());
+        }
+        pending.acknowledgeReferences();
     }
 
     /** Acquires {@code locks} instead of the unconfirmed ones, which an unfinished execution may yet need. */

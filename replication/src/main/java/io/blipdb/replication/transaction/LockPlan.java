@@ -2,6 +2,7 @@ package io.blipdb.replication.transaction;
 
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.RowLockMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,5 +30,13 @@ record LockPlan(
     /** Returns whether the client is told that it holds the explicit locks. */
     boolean excludes() {
         return purpose == LockPurpose.EXCLUSION;
+    }
+
+    int countReferences() {
+        int referenceCount = 0;
+        for (int index = 0; index < request.size(); index++) {
+            referenceCount += request.get(index).mode() == RowLockMode.REFERENCE ? 1 : 0;
+        }
+        return referenceCount;
     }
 }

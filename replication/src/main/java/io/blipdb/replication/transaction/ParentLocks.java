@@ -36,6 +36,9 @@ final class ParentLocks {
     /** The parents of the child rows that the transaction has written. */
     private final NavigableSet<byte[]> referencedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
+    /** Those that the current statement has added. */
+    private final List<byte[]> statementReferences = new ArrayList<>();
+
     private final Map<Integer, DeferredParents> deferredByKeyspace = new HashMap<>();
 
     /** The keyspaces of the current execution's uncertified reads. */
@@ -50,7 +53,21 @@ final class ParentLocks {
     }
 
     void recordReference(byte[] key) {
-        referencedKeys.add(key);
+        if (referencedKeys.add(key)) {
+            statementReferences.add(key);
+        }
+    }
+
+    void endStatement() {
+        cascadeGuard.endStatement(data.getSnapshot());
+        statementReferences.clear();
+        endExecution();
+    }
+
+    /** The next execution must not defer a parent lock for a child that it has yet to write. */
+    void discardStatement() {
+        statementReferences.forEach(referencedKeys::remove);
+        statementReferences.clear();
     }
 
     /**

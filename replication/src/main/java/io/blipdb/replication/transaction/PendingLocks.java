@@ -1,6 +1,7 @@
 package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.SharedLists.append;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.stream.Collectors.toCollection;
 
 import io.blipdb.replication.certification.Access;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The locks that one execution of a statement needs and does not have yet, and the accesses that it has to validate. */
 final class PendingLocks {
-    /** The locking reads that are acquired together. Their entries refer to it, so a grant marks all of them at once. */
+    /** The locks of one kind that are acquired together. Their entries refer to it, so a grant marks all of them at once. */
     static final class Request {
         /** Whether the locks exclude across nodes until the transaction ends, and their rows were unchanged at the grant. */
         private boolean isAcknowledged;
@@ -35,8 +36,11 @@ final class PendingLocks {
     /** Of non-unique indexes. They take no implicit lock, because their rows do. */
     List<Lock> writtenEntries = List.of();
 
-    /** The foreign key parents to which no earlier statement has referred. */
+    /** The foreign key parents whose reference locks no earlier statement has requested. */
     List<Lock> references = List.of();
+
+    /** Like {@link #references}, in a replay. They are never awaited, since another lock may have followed the original check. */
+    List<Lock> replayedReferences = List.of();
 
     /** The parents that do not exist. They only wait for an uncommitted insert. */
     List<Lock> absentParents = List.of();
@@ -83,12 +87,47 @@ final class PendingLocks {
     boolean isAcquiring;
 
     private @Nullable Request request;
+    private @Nullable Request referenceRequest;
+
+    /** It is never acknowledged, since an absent parent keeps no lock. */
+    private @Nullable Request absenceRequest;
 
     /** Returns whether the lock for an access of {@code kind} to {@code entry} is held or already pending. */
     @SuppressWarnings("ReferenceEquality")
     boolean isLocked(TableEntry entry, AccessKind kind) {
         Request lockRequest = entry.findLockRequest(kind);
         return lockRequest != null && (lockRequest == request || lockRequest.isAcknowledged);
+    }
+
+    /** Returns whether the lock for a foreign key check of {@code entry} was requested, or is already pending. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasParentLock(TableEntry entry) {
+        Request latest = entry.parentRequest;
+        return latest != null && (latest == referenceRequest || latest == absenceRequest || latest.isAcknowledged);
+    }
+
+    void addReference(TableEntry parent, boolean isReplay) {
+        Lock lock = Lock.ofKey(parent.key, RowLockMode.REFERENCE);
+        if (isReplay) {
+            replayedReferences = appendIfRoom(replayedReferences, lock);
+        } else {
+            references = appendIfRoom(references, lock);
+        }
+        referenceRequest = requireNonNullElseGet(referenceRequest, Request::new);
+        parent.parentRequest = referenceRequest;
+    }
+
+    void addAbsentParent(TableEntry parent) {
+        absentParents = appendIfRoom(absentParents, Lock.ofKey(parent.key, RowLockMode.SHARED));
+        absenceRequest = requireNonNullElseGet(absenceRequest, Request::new);
+        parent.parentRequest = absenceRequest;
+    }
+
+    /** Records that all reference locks are granted or weak, so that no later statement needs them again. */
+    void acknowledgeReferences() {
+        if (referenceRequest != null && references.size() + replayedReferences.size() < LockSets.MAX_LOCK_COUNT) {
+            referenceRequest.isAcknowledged = true;
+        }
     }
 
     void addRead(Lock lock) {

@@ -138,24 +138,25 @@ final class StatementLocks {
         pending.writtenEntries = PendingLocks.appendIfRoom(pending.writtenEntries, lock);
     }
 
-    /** Adds the reference lock of the parent {@code key}. A replay ignores a lock that followed its check. */
-    void addParent(byte[] key, boolean exists) {
-        if (exists && !getKind().isSingleStatement()) {
-            data.getParentLocks().recordReference(key);
-        }
-        if (settings.getPolicy().isReplay() || getKind() == StatementKind.BACKGROUND) {
+    /** Adds the reference lock of {@code parent}. A replay ignores a lock that followed its check. */
+    void addParent(TableEntry parent, boolean exists) {
+        boolean isReplay = settings.getPolicy().isReplay();
+        if (getKind() == StatementKind.BACKGROUND || (isReplay && !exists)) {
             return;
         }
-        if (exists) {
-            pending.references = PendingLocks.appendIfRoom(pending.references, Lock.ofKey(key, RowLockMode.REFERENCE));
-            if (restarts.isStarving() && restarts.isAllowed() && !getKind().isSingleStatement()) {
-                // The parent may be deleted during the wait for its lock. That lock then prevents a further restart.
-                pending.currentReads = PendingLocks.appendIfRoom(
-                        pending.currentReads, Access.ofKey(AccessKind.REFERENCE, key, ColumnMask.EXISTENCE));
-            }
-        } else {
-            pending.absentParents =
-                    PendingLocks.appendIfRoom(pending.absentParents, Lock.ofKey(key, RowLockMode.SHARED));
+        if (!exists) {
+            pending.addAbsentParent(parent);
+            return;
+        }
+        pending.addReference(parent, isReplay);
+        if (getKind().isSingleStatement()) {
+            return;
+        }
+        data.getParentLocks().recordReference(parent.key);
+        if (restarts.isStarving() && restarts.isAllowed() && !isReplay) {
+            // The parent may be deleted during the wait for its lock. That lock then prevents a further restart.
+            pending.currentReads = PendingLocks.appendIfRoom(
+                    pending.currentReads, parent.createAccess(AccessKind.REFERENCE, ColumnMask.EXISTENCE));
         }
     }
 

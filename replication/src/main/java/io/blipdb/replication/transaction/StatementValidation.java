@@ -59,6 +59,10 @@ final class StatementValidation {
         accesses.addAll(pending.writes);
         accesses.addAll(pending.currentReads);
         accesses.addAll(pending.definitionReads);
+        CounterReservations.Claim reservation = pending.reservation;
+        if (reservation != null && reservation.readMask() != 0) {
+            accesses.add(Access.ofKey(AccessKind.READ, reservation.delta().key(), reservation.readMask()));
+        }
         if (pending.hasCurrentPlainReads && statement.getRestarts().isAllowed()) {
             accesses.addAll(listPlainReads(data));
         } else if (statement.locksPlainReads()) {

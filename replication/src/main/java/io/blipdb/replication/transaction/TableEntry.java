@@ -33,6 +33,9 @@ final class TableEntry {
 
     boolean isLockExclusive;
 
+    /** The latest request that includes the lock of a foreign key check of this entry. */
+    PendingLocks.@Nullable Request parentRequest;
+
     /** Whether the earliest write of the key that is not undone has inserted it. */
     boolean isInserted;
 

@@ -184,8 +184,11 @@ final class TransactionData {
         if (kind == null || kind.isColumnRead()) {
             boolean isNewAccess = kind != null && recordRead(entry, kind, columnMask);
             byte[] value = readValue(entry, columnMask);
-            if (isNewAccess && kind == AccessKind.REFERENCE) {
-                locks.addParent(key, value != null);
+            if (kind == AccessKind.REFERENCE
+                    && (isNewAccess || !locks.getPending().hasParentLock(entry))) {
+                locks.addParent(entry, value != null);
+            }
+            if (kind == AccessKind.REFERENCE && isNewAccess) {
                 undoneInserts.recordReference(key, getTable().getStatementStartWriteCount());
             }
             return value;
@@ -346,7 +349,7 @@ final class TransactionData {
             steps.add(step);
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
-        CounterReservations.Claim reservation = getReservations().createClaim(delta, getWriteCount());
+        CounterReservations.Claim reservation = getReservations().createClaim(delta, columnMask, getWriteCount());
         // A statement reserves one delta. Only its stored programs can add more, which then lock their rows.
         if (reservation != null
                 && (locks.getPending().reservation != null || !getReservations().hasRoom(reservation))) {
@@ -381,8 +384,10 @@ final class TransactionData {
     void endStatement() {
         snapshot.closeCursors();
         if (parentLocks != null) {
-            parentLocks.getCascadeGuard().endStatement(snapshot);
-            parentLocks.endExecution();
+            parentLocks.endStatement();
+        }
+        if (reservations != null) {
+            reservations.endStatement();
         }
         getTable().endStatement();
         undoneInserts.clearInserts();
@@ -479,6 +484,9 @@ final class TransactionData {
         undoneInserts.clearInserts();
         snapshot.closeCursors();
         locks.endExecution();
+        if (parentLocks != null) {
+            parentLocks.discardStatement();
+        }
         getTable().discardStatement();
     }
 

@@ -258,6 +258,13 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public void discardExecution() {
+        if (data != null) {
+            data.discardStatement();
+        }
+    }
+
+    @Override
     public void cancelStatement() {
         snapshot.cancelAdvance();
         if (settings.hasLockOwner()) {

@@ -129,6 +129,24 @@ final class TransactionTable {
         return firstIndex;
     }
 
+    /** Returns the columns of {@code key} that are in a certified plain read of it, or of a range of the current statement. */
+    long computeReadMask(byte[] key) {
+        long columnMask = 0;
+        for (int accessIndex = getEntry(key).lastAccessIndex;
+                accessIndex != TableEntry.NO_ACCESS;
+                accessIndex = previousAccessIndexes[accessIndex]) {
+            Access access = getAccesses().get(accessIndex);
+            columnMask |= access.kind() == AccessKind.READ ? access.columnMask() : 0;
+        }
+        for (Access access : getStatementAccesses()) {
+            byte[] end = access.end();
+            if (end != null && access.kind() == AccessKind.READ && Keys.isInRange(key, access.key(), end)) {
+                columnMask |= access.columnMask();
+            }
+        }
+        return columnMask;
+    }
+
     EntryIndex getIndex() {
         return index;
     }

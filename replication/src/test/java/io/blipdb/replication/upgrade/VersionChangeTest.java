@@ -1,10 +1,5 @@
 package io.blipdb.replication.upgrade;
 
-import io.blipdb.replication.certification.AccessKind;
-import io.blipdb.replication.certification.Access;
-import io.blipdb.replication.lock.LockEntries;
-import java.util.List;
-import java.util.Map;
 import static io.blipdb.replication.testing.Rows.FIRST_COLUMN;
 import static io.blipdb.replication.testing.Rows.createKey;
 import static io.blipdb.replication.testing.Rows.createRow;
@@ -17,12 +12,17 @@ import io.blipdb.replication.LockMode;
 import io.blipdb.replication.ReplicationStatus;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException.Reason;
+import io.blipdb.replication.certification.Access;
+import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.channel.ChannelOperation.Fence;
 import io.blipdb.replication.codec.BinaryWriter;
+import io.blipdb.replication.lock.LockEntries;
 import io.blipdb.replication.testing.ClusterFixture;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.storage.memory.MemoryStore;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,10 +152,13 @@ class VersionChangeTest extends ClusterFixture {
 
         cluster.advanceTime(Duration.ofSeconds(11));
         appendEntry(OLD_NODE_ID, encodeWrite(1, 11));
-        assertThat(readLocalValue(1)).as("a row that an earlier process has locked").isEqualTo(11);
+        assertThat(readLocalValue(1))
+                .as("a row that an earlier process has locked")
+                .isEqualTo(11);
 
         cluster.getNode(OLD_NODE_ID).getGroup().setDelivering(false);
-        appendEntry(OLD_NODE_ID, LockEntries.encodeAcquisitions(Map.of(OWNER_ID + 1, List.of(createLockingRead(1))), 1));
+        appendEntry(
+                OLD_NODE_ID, LockEntries.encodeAcquisitions(Map.of(OWNER_ID + 1, List.of(createLockingRead(1))), 1));
         cluster.changeClusterVersion(VersionRange.CURRENT_VERSION);
         appendEntry(OLD_NODE_ID, encodeWrite(1, 12));
         assertThat(readLocalValue(1)).as("a row that is locked since version 5").isEqualTo(11);

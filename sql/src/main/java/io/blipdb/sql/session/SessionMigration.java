@@ -258,6 +258,7 @@ public final class SessionMigration {
             hasResponded = true;
             replayedLockNames = Set.of();
             prepareTransaction(session.getState().getTransaction());
+            session.getState().getTransaction().releaseUnadoptedLocks();
         }
         hasReportedRowLocks = session.getState().getTransaction().reliesOnRowLocks()
                 && (hasReportedRowLocks || !isFenced.getAsBoolean());

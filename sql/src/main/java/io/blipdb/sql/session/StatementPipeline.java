@@ -117,7 +117,7 @@ final class StatementPipeline {
         };
         needsWorker = cause instanceof WouldBlockException;
         return switch (recovery) {
-            case MOVE_TO_WORKER -> step == StatementStep.VALIDATE ? StatementStep.EXECUTE : step;
+            case MOVE_TO_WORKER -> prepareMoveToWorker(step);
             case RESTART -> StatementStep.AWAIT_RESTART;
             case REPLAN -> StatementStep.REFRESH_CATALOG;
             case RETRY -> rollBackForRetry();
@@ -226,6 +226,9 @@ final class StatementPipeline {
         Plan plan = request.getPlan();
         if (plan.isDefinition()) {
             session.getDelayedRequestGuard().checkRequest();
+        }
+        if ((plan.isCall() || request.hasNextStatement()) && !request.isReplay()) {
+            transaction.releaseAbandonedLocks();
         }
         boolean isLong = plan.workHistory().predictsLongExecution();
         needsWorker |= plan.isDefinition() || request.isLarge() || isLong || request.findBlockedControl() != null;
@@ -362,6 +365,17 @@ final class StatementPipeline {
         }
         needsWorker = request.isLarge();
         return null;
+    }
+
+    /** Returns the step with which the worker continues. */
+    private StatementStep prepareMoveToWorker(StatementStep step) {
+        if (step != StatementStep.EXECUTE && step != StatementStep.VALIDATE) {
+            return step;
+        }
+        if (request.getPlan().usesTransaction()) {
+            transaction.getTransaction().getStatementControl().discardExecution();
+        }
+        return StatementStep.EXECUTE;
     }
 
     private StatementStep rollBackForRetry() {

@@ -42,11 +42,11 @@ final class FallbackSchedule {
     private final Map<Enum<?>, Double> probabilities = new HashMap<>();
     private final Multiset<Enum<?>> forcedCounts = LinkedHashMultiset.create();
     private SplittableRandom random = new SplittableRandom(0);
-    private Set<Interruption> exclusions = Set.of();
+    private Set<? extends Enum<?>> exclusions = Set.of();
     private boolean hasLastCommitFailed;
     private boolean forcesIndexOfReplayableQueries;
 
-    synchronized void reset(long seed, Set<Interruption> newExclusions) {
+    synchronized void reset(long seed, Set<? extends Enum<?>> newExclusions) {
         exclusions = newExclusions;
         random = new SplittableRandom(seed);
         forcesIndexOfReplayableQueries = seed % 2 == 0;
@@ -58,7 +58,7 @@ final class FallbackSchedule {
         ALL_FALLBACKS.forEach(
                 fallback -> probabilities.put(fallback, PROBABILITIES[random.nextInt(PROBABILITIES.length)]));
         exclusions.forEach(probabilities::remove);
-        if (isReplayableQuery) {
+        if (isReplayableQuery && !exclusions.contains(Fallback.RANGE_ALTERNATIVE)) {
             probabilities.put(Fallback.RANGE_ALTERNATIVE, forcesIndexOfReplayableQueries ? 1.0 : 0.0);
         }
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,7 +32,8 @@ class HotCounterTest {
     void beginFirstSale() {
         cluster.executeScript(first, """
                 CREATE DATABASE d;
-                CREATE TABLE d.stock (id INT PRIMARY KEY, remaining INT NOT NULL);
+                CREATE TABLE d.stock (id INT PRIMARY KEY, remaining INT NOT NULL,
+                    status VARCHAR(9) DEFAULT 'open' INVISIBLE, version INT DEFAULT 0 INVISIBLE);
                 CREATE TABLE d.wallet (id INT PRIMARY KEY, note VARCHAR(20));
                 INSERT INTO d.wallet VALUES (1, '');
                 INSERT INTO d.stock VALUES (2, 1)""");
@@ -290,6 +293,120 @@ class HotCounterTest {
         assertRemaining("0");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            id = 2 AND status = 'open'   | status = 'closed', version = version + 1 | 1 | true
+            id = 2 AND status = 'open'   | status = 'closed', version = version + 1 | 0 | true
+            id = '2' AND status <> 'end' | status = 'end', remaining = remaining + 1 | 1 | true
+            id = 2 AND version = 0       | version = version + 1                    | 0 | true
+            id = 2 AND status = 'open'   | version = version + 1                    | 0 | false
+            id = 2                       | status = 'closed', version = version + 1 | 1 | false
+            """)
+    void deltaWaitsOnlyForASaleWhoseConditionItChanges(
+            String condition, String assignments, int autocommit, boolean expectsWait) {
+        cluster.executeScript(
+                first, "ROLLBACK; BEGIN; UPDATE d.stock SET remaining = remaining - 1 WHERE " + condition);
+        cluster.executeScript(second, "COMMIT; SET innodb_lock_wait_timeout = 50, autocommit = " + autocommit);
+
+        CompletableFuture<Response> change =
+                startScript(second, "UPDATE d.stock SET " + assignments + " WHERE id = 2", "COMMIT");
+
+        assertThat(!change.isDone()).as("the change waits").isEqualTo(expectsWait);
+        assertSuccess(first.submitStatement("COMMIT"), change);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"})
+    void saleWaitsForADeltaThatChangesItsCondition(String level) {
+        cluster.executeScript(first, "UPDATE d.stock SET status = 'closed', version = version + 1 WHERE id = 2");
+        cluster.executeScript(
+                second,
+                "ROLLBACK; SET innodb_lock_wait_timeout = 50; SET TRANSACTION ISOLATION LEVEL " + level
+                        + "; BEGIN; SELECT id FROM d.wallet");
+
+        CompletableFuture<Response> sale = startScript(second, formatSale(1) + " AND status = 'open'", "COMMIT");
+
+        assertThat(sale).isNotDone();
+        assertSuccess(first.submitStatement("COMMIT"), sale);
+        assertRemaining("1");
+    }
+
+    @Test
+    void saleThatMatchesNoRowAfterItsWaitKeepsNoIncrementLock() {
+        CompletableFuture<Response> waitingSale = cluster.startStatement(second, formatSale(2));
+
+        assertSuccess(first.submitStatement("COMMIT"), waitingSale);
+
+        cluster.runLogRound();
+        cluster.executeScript(first, "BEGIN; SELECT id FROM d.stock WHERE id = 2 FOR UPDATE NOWAIT");
+    }
+
+    /** It waits as a delta. Once too few units remain for that, it is an ordinary update. */
+    @Test
+    void clampedSaleDoesNotPassTheBuyerWhoseUnitItWouldTake() {
+        SimulatedConnection walletHolder = cluster.openConnection(0);
+        SimulatedConnection buyer = cluster.openConnection(1);
+        cluster.executeScript(walletHolder, "BEGIN; " + CHARGE_SQL);
+        cluster.executeScript(buyer, "BEGIN; " + formatSale(1));
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50");
+        CompletableFuture<Response> earlierSale = startScript(first, CHARGE_SQL, "COMMIT");
+        CompletableFuture<Response> clampedSale =
+                startScript(second, "UPDATE d.stock SET remaining = GREATEST(remaining - 3, 0) WHERE id = 2", "COMMIT");
+
+        cluster.executeScript(buyer, "COMMIT");
+        cluster.runUntil(clampedSale::isDone, Duration.ofMillis(100));
+        cluster.executeScript(walletHolder, "COMMIT");
+
+        assertSuccess(earlierSale, clampedSale);
+        assertRemaining("0");
+    }
+
+    /** The stock stays near zero, so the guards of the sales change between their executions. */
+    @Test
+    void salesThatLockInOneOrderDoNotDeadlockBesideRefunds() {
+        cluster.executeScript(first, "COMMIT");
+        cluster.executeScript(second, "COMMIT");
+        var random = new Random(1);
+        List<SimulatedConnection> clients = IntStream.range(0, 12)
+                .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
+                .toList();
+
+        List<CompletableFuture<Response>> results = clients.stream()
+                .map(client -> submitSalesAndRefunds(client, random, 60))
+                .toList();
+
+        assertThat(results).map(cluster::awaitResult).allMatch(response -> response.errorNumber() == 0);
+    }
+
+    /** The result is the first error, or else the last response. */
+    private static CompletableFuture<Response> submitSalesAndRefunds(
+            SimulatedConnection client, Random random, int transactionCount) {
+        int quantity = 1 + random.nextInt(3);
+        boolean isRefund = random.nextInt(4) == 0;
+        String sql = isRefund
+                ? "UPDATE d.stock SET remaining = remaining + " + quantity + " WHERE id = 2"
+                : formatSale(quantity);
+        return submitScript(client, List.of("BEGIN", sql))
+                .thenCompose(response -> {
+                    if (response.errorNumber() != 0) {
+                        return CompletableFuture.completedFuture(response);
+                    }
+                    return submitScript(
+                            client,
+                            isRefund
+                                    ? List.of("COMMIT")
+                                    : response.summary().startsWith("changed 1")
+                                            ? List.of(
+                                                    "UPDATE d.wallet SET note = '" + transactionCount
+                                                            + "' WHERE id = 1",
+                                                    "COMMIT")
+                                            : List.of("ROLLBACK"));
+                })
+                .thenCompose(response -> response.errorNumber() != 0 || transactionCount == 1
+                        ? CompletableFuture.completedFuture(response)
+                        : submitSalesAndRefunds(client, random, transactionCount - 1));
+    }
+
     /** {@code second} sells the last unit and waits for another row, which lets {@code first} lock the counter. */
     private void passWaitingSale() {
         cluster.executeScript(first, "SELECT id FROM d.stock WHERE id = 3 FOR UPDATE");
@@ -442,16 +559,20 @@ class HotCounterTest {
                 .isZero();
     }
 
-    /** Returns once a statement waits for a lock, or the script has ended. Its result is the first error or the last response. */
+    /** Returns once a statement waits for a lock, or the script has ended. */
     private CompletableFuture<Response> startScript(SimulatedConnection connection, String... statements) {
-        CompletableFuture<Response> result = connection.submitStatement(statements[0]);
-        for (String sql : List.of(statements).subList(1, statements.length)) {
-            result = result.thenCompose(response -> response.errorNumber() == 0
-                    ? connection.submitStatement(sql)
-                    : CompletableFuture.completedFuture(response));
-        }
+        CompletableFuture<Response> result = submitScript(connection, List.of(statements));
         cluster.runUntil(result::isDone, Duration.ofMillis(100));
         return result;
+    }
+
+    /** The result is the first error, or else the last response. */
+    private static CompletableFuture<Response> submitScript(SimulatedConnection connection, List<String> statements) {
+        return connection
+                .submitStatement(statements.getFirst())
+                .thenCompose(response -> response.errorNumber() != 0 || statements.size() == 1
+                        ? CompletableFuture.completedFuture(response)
+                        : submitScript(connection, statements.subList(1, statements.size())));
     }
 
     private void assertSuccess(CompletableFuture<Response> firstResult, CompletableFuture<Response> secondResult) {

@@ -68,6 +68,24 @@ class ParentLockTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            READ COMMITTED  | INSERT INTO booking VALUES (1, 1), (2, 99)
+            REPEATABLE READ | INSERT INTO booking VALUES (1, 1), (2, 99)
+            READ COMMITTED  | INSERT INTO booking (event_id) VALUES (1), (99)
+            """)
+    void childLocksAParentThatAFailedStatementHasChecked(String level, String failingSql) {
+        cluster.executeScript(writer, "SET TRANSACTION ISOLATION LEVEL " + level + "; BEGIN; SELECT id FROM event");
+        assertThat(cluster.tryStatement(writer, failingSql)).isEqualTo(1452);
+
+        cluster.executeScript(writer, INSERT_CHILD);
+        cluster.runLogRound();
+
+        cluster.executeScript(reader, "BEGIN");
+        assertThat(cluster.tryStatement(reader, LOCK_PARENT + " NOWAIT")).isEqualTo(Response.LOCK_NOT_AVAILABLE);
+        cluster.executeScript(writer, "COMMIT");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             SELECT id FROM event WHERE id = 1 FOR UPDATE NOWAIT | 3572
             SELECT * FROM event FOR UPDATE NOWAIT               | 3572
             SELECT id FROM event WHERE id = 2 FOR UPDATE NOWAIT | 0

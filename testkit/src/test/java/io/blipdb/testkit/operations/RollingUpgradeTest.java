@@ -1,6 +1,5 @@
 package io.blipdb.testkit.operations;
 
-import io.blipdb.group.LearnerRole;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static io.blipdb.testkit.operations.Operator.formatConfigOption;
 import static io.blipdb.testkit.operations.Operator.runBlipDb;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.VersionRange;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;

@@ -58,6 +58,37 @@ class OrphanedLockTest {
         assertThat(router.awaitResponse(read).values()).as("the free rows").containsExactly("1");
     }
 
+    /** The first attempt locks the seat, and its response is lost. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DO 0                                       | CALL shop.hold_seat()
+            SET autocommit = 0                         | CALL shop.hold_seat()
+            BEGIN; %1$s                                | ROLLBACK; BEGIN; %1$s
+            BEGIN; %1$s                                | ROLLBACK AND CHAIN; %1$s
+            DO 0                                       | BEGIN; SELECT id INTO @id FROM shop.seat FOR UPDATE NOWAIT; ROLLBACK; BEGIN; %1$s
+            """)
+    void repeatedRequestThatBeginsATransactionGetsTheRowOfItsFirstAttempt(String preparation, String request) {
+        SimulatedClient client = router.openClient();
+        router.executeRequest(
+                client, "CREATE PROCEDURE shop.hold_seat() BEGIN START TRANSACTION; " + LOCK_QUERY + "; END");
+        router.executeRequest(client, preparation.formatted(LOCK_QUERY));
+        SimulatedNode node = router.findNode(client);
+        var _ = ProcessFaults.stallDevice(cluster.getRoute(node.getId()).responses());
+
+        CompletableFuture<Response> response =
+                ScriptedRouter.sendCommand(client, COM_QUERY, request.formatted(LOCK_QUERY));
+        cluster.runFor(Duration.ofMillis(30));
+        var _ = ProcessFaults.pauseNode(node);
+
+        assertThat(router.awaitResponse(response).errorNumber()).isZero();
+        assertThat(response.join().values()).as("the free rows").containsExactly("1");
+        assertThat(router.getFailoverMoveCount()).isPositive();
+        router.executeRequest(client, "ROLLBACK");
+        assertThat(router.executeRequest(client, LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
+    }
+
     /** The request follows the fence in the log. Its node learns of neither the fence nor the move, and releases nothing. */
     @ParameterizedTest
     @ValueSource(

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class WeakLockMoveTest {
     private static final int LOCK_WAIT_TIMEOUT = 1205;
+    private static final int LOCK_NOT_AVAILABLE = 3572;
     private static final int ROW_IS_REFERENCED = 1451;
     private static final Duration EVICTION_TIME = Duration.ofSeconds(15);
     private static final String INSERT = "INSERT INTO booking (event_id) VALUES (1)";
@@ -82,6 +83,10 @@ class WeakLockMoveTest {
         cluster.runFor(fault == Fault.EVICTION ? EVICTION_TIME : ScriptedRouter.BLIP_DURATION);
         SimulatedClient other = router.openClient();
         router.executeRequest(other, "USE shop; SET innodb_lock_wait_timeout = 1");
+        assertThat(router.tryRequest(other, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE NOWAIT")
+                        .errorNumber())
+                .isEqualTo(LOCK_NOT_AVAILABLE);
+        router.executeRequest(other, "ROLLBACK");
         assertThat(router.tryRequest(other, DELETE_PARENT).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
 
         router.executeRequest(writer, "COMMIT");

@@ -8,6 +8,7 @@ import io.blipdb.replication.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongPredicate;
 
 /**
  * The ids under which a routed transaction holds row locks on any node: its connection id, followed by a counter of 32
@@ -20,11 +21,16 @@ public final class LockOwnerIds {
 
     /** Releases the row locks that any transaction of the connection holds as of the applied seqno. */
     public static void releaseConnectionLocks(TransactionManager manager, long connectionId, Executor eventLoop) {
-        for (long ownerId : manager.listLockOwnerIds()) {
-            if (ownerId >>> Integer.SIZE == connectionId) {
-                var _ = releaseLocks(manager, ownerId, Integer.MAX_VALUE, eventLoop);
-            }
-        }
+        var _ = releaseEarlierAttempts(manager, connectionId << Integer.SIZE, Integer.MAX_VALUE, _ -> true, eventLoop);
+    }
+
+    /** Releases the locks of the attempts before {@code attempt}, for the ids of the connection of {@code anyOwnerId} that match. */
+    static CompletableFuture<?> releaseEarlierAttempts(
+            TransactionManager manager, long anyOwnerId, int attempt, LongPredicate isReleased, Executor eventLoop) {
+        return CompletableFuture.allOf(manager.listLockOwnerIds().stream()
+                .filter(ownerId -> ((ownerId ^ anyOwnerId) & ~COUNTER_MASK) == 0 && isReleased.test(ownerId))
+                .map(ownerId -> releaseLocks(manager, ownerId, attempt, eventLoop))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     static long createFirstId(long connectionId) {

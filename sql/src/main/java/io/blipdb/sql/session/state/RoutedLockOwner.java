@@ -1,6 +1,8 @@
 package io.blipdb.sql.session.state;
 
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockOwnership;
+import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,6 +21,12 @@ public final class RoutedLockOwner {
     private boolean isTakeoverPending;
     private boolean isCopy;
     private boolean adoptsLocks;
+
+    /** Whether this node has taken a barrier for the session only before the fence of its previous stream. */
+    private boolean wasCopy;
+
+    /** See {@link #releaseAbandonedLocks}. */
+    private @Nullable CompletableFuture<?> abandonedLockRelease;
 
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
     public void setRoutedConnection(long connectionId, int moveCount) {
@@ -54,6 +62,7 @@ public final class RoutedLockOwner {
 
     void setCopy(boolean isCopy) {
         this.isCopy = isCopy;
+        wasCopy |= isCopy;
     }
 
     boolean adoptsLocks() {
@@ -95,7 +104,36 @@ public final class RoutedLockOwner {
     CompletableFuture<?> startTakeover(LockOwnership locks) {
         boolean isRequired = isTakeoverPending;
         isTakeoverPending = false;
-        return isRequired ? locks.takeOverLocks() : adoptsLocks ? locks.adoptLocks() : null;
+        CompletableFuture<?> takeover = isRequired ? locks.takeOverLocks() : adoptsLocks ? locks.adoptLocks() : null;
+        CompletableFuture<?> release = abandonedLockRelease;
+        if (release == null || release.isDone()) {
+            return takeover;
+        }
+        return takeover == null ? release : release.thenCompose(_ -> takeover);
+    }
+
+    /**
+     * Precedes a request that may end transactions and begin others. If it is repeated after a move, its first attempt may have
+     * locked under ids that this one does not use, or uses later. Later statements wait until those locks are released.
+     */
+    void releaseAbandonedLocks(boolean keepsCurrentId, TransactionManager manager, Executor eventLoop) {
+        if (!adoptsLocks || abandonedLockRelease != null) {
+            return;
+        }
+        long currentId = ownerId;
+        int attempt = moveCount;
+        abandonedLockRelease = (wasCopy ? awaitBarrier(manager, eventLoop) : CompletableFuture.completedFuture(true))
+                .thenCompose(_ -> LockOwnerIds.releaseEarlierAttempts(
+                        manager, currentId, attempt, id -> !keepsCurrentId || id != currentId, eventLoop));
+    }
+
+    private static CompletableFuture<?> awaitBarrier(TransactionManager manager, Executor eventLoop) {
+        Transaction probe = manager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
+        return probe.getStatementControl().beginStatement().whenComplete((_, _) -> probe.close());
+    }
+
+    boolean isTakeoverPending() {
+        return isTakeoverPending;
     }
 
     /** Releases the locks of {@code transactionOwnerId} on an earlier node. Returns null if there are none. */

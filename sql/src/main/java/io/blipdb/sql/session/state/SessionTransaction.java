@@ -512,6 +512,18 @@ public final class SessionTransaction {
         releaseEarlierAttempt(lockOwner.getOwnerId());
     }
 
+    /** See {@link RoutedLockOwner#releaseAbandonedLocks}. An open transaction takes its own locks over. */
+    public void releaseAbandonedLocks() {
+        lockOwner.releaseAbandonedLocks(hasState() && !isAborted, transactionManager, eventLoop);
+    }
+
+    /** Follows the first request after a move, which may have ended before it took over the locks of its earlier attempt. */
+    public void releaseUnadoptedLocks() {
+        if (!lockOwner.isTakeoverPending()) {
+            releaseEarlierAttempt();
+        }
+    }
+
     private void releaseEarlierAttempt(long ownerId) {
         CompletableFuture<?> release = lockOwner.releaseEarlierAttempt(ownerId, transactionManager, eventLoop);
         if (release != null) {

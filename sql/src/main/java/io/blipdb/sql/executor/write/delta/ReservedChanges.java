@@ -2,6 +2,8 @@ package io.blipdb.sql.executor.write.delta;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.blipdb.replication.ColumnMask;
+import io.blipdb.sql.executor.write.delta.RowDelta.ColumnRead;
 import io.blipdb.sql.executor.write.delta.RowDelta.Guard;
 import io.blipdb.sql.executor.write.delta.RowDelta.Increment;
 import io.blipdb.sql.executor.write.delta.RowDelta.Replacement;
@@ -15,16 +17,22 @@ final class ReservedChanges {
     private final Map<Integer, Long> increasesBySlot = new HashMap<>();
     private final Multiset<Integer> replacedSlots = HashMultiset.create();
 
+    private final Multiset<Integer> changedSlots = HashMultiset.create();
+
     /** Adds {@code count} deltas that equal {@code delta}. A negative {@code count} removes them. */
     void addDeltas(RowDelta delta, int count) {
         for (Step step : delta.steps()) {
             switch (step) {
-                case Guard _ -> {}
-                case Increment(int slot, long amount) ->
+                case Guard _, ColumnRead _ -> {}
+                case Increment(int slot, long amount) -> {
                     (amount < 0 ? decreasesBySlot : increasesBySlot)
                             .merge(slot, Math.multiplyExact(amount, count), Math::addExact);
-                case Replacement replacement ->
-                    replacedSlots.setCount(replacement.slot(), replacedSlots.count(replacement.slot()) + count);
+                    changedSlots.setCount(slot, changedSlots.count(slot) + count);
+                }
+                case Replacement(int slot, byte[] _) -> {
+                    replacedSlots.setCount(slot, replacedSlots.count(slot) + count);
+                    changedSlots.setCount(slot, changedSlots.count(slot) + count);
+                }
             }
         }
     }
@@ -32,6 +40,15 @@ final class ReservedChanges {
     /** Returns whether a delta sets {@code slot} to a value that does not depend on its number. */
     boolean isReplaced(int slot) {
         return replacedSlots.contains(slot);
+    }
+
+    boolean changesColumn(long columnMask) {
+        for (int slot : changedSlots.elementSet()) {
+            if ((ColumnMask.ofSlot(slot) & columnMask) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     long getMinChange(int slot) {

@@ -16,6 +16,7 @@ public record RowDelta(List<Step> steps) {
     private static final byte GUARD_TAG = 1;
     private static final byte INCREMENT_TAG = 2;
     private static final byte REPLACEMENT_TAG = 3;
+    private static final byte COLUMN_READ_TAG = 4;
 
     public sealed interface Step {}
 
@@ -28,6 +29,9 @@ public record RowDelta(List<Step> steps) {
 
     /** Sets a column, whatever its value, to an encoded {@code cell}. */
     public record Replacement(int slot, byte[] cell) implements Step {}
+
+    /** Only in a reservation: requires that no other delta changes a column of the {@link io.blipdb.replication.ColumnMask}. */
+    public record ColumnRead(long columnMask) implements Step {}
 
     public byte[] encode() {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
@@ -45,6 +49,10 @@ public record RowDelta(List<Step> steps) {
                     output.writeInt(cell.length);
                     output.write(cell);
                 }
+                case ColumnRead(long columnMask) -> {
+                    output.writeByte(COLUMN_READ_TAG);
+                    output.writeLong(columnMask);
+                }
             }
         }
         return output.toByteArray();
@@ -60,6 +68,7 @@ public record RowDelta(List<Step> steps) {
                         case GUARD_TAG -> new Guard(readTerms(input), input.getLong(), input.getLong());
                         case INCREMENT_TAG -> new Increment(input.getInt(), input.getLong());
                         case REPLACEMENT_TAG -> new Replacement(input.getInt(), readCell(input));
+                        case COLUMN_READ_TAG -> new ColumnRead(input.getLong());
                         default -> throw new IllegalArgumentException("Unknown delta step tag " + tag);
                     });
         }

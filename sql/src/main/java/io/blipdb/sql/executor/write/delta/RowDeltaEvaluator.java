@@ -4,6 +4,7 @@ import com.google.common.collect.Multiset;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
 import io.blipdb.replication.RowKey;
+import io.blipdb.sql.executor.write.delta.RowDelta.ColumnRead;
 import io.blipdb.sql.executor.write.delta.RowDelta.Guard;
 import io.blipdb.sql.executor.write.delta.RowDelta.Increment;
 import io.blipdb.sql.executor.write.delta.RowDelta.Replacement;
@@ -33,14 +34,17 @@ public final class RowDeltaEvaluator implements DeltaEvaluator {
 
     /** Omits the cells of replacements, which may be long and differ for each sale, unless a guard reads them. */
     @Override
-    public byte[] createReservation(byte[] delta) {
+    public byte[] createReservation(byte[] delta, long readMask) {
         List<Step> steps = RowDelta.decode(delta).steps();
-        return new RowDelta(steps.stream()
-                        .map(step -> step instanceof Replacement replacement && !isGuarded(replacement.slot(), steps)
-                                ? new Replacement(replacement.slot(), new byte[0])
-                                : step)
-                        .toList())
-                .encode();
+        List<Step> reservedSteps = new ArrayList<>(steps.size() + 1);
+        for (Step step : steps) {
+            reservedSteps.add(
+                    step instanceof Replacement replacement && !isGuarded(replacement.slot(), steps)
+                            ? new Replacement(replacement.slot(), new byte[0])
+                            : step);
+        }
+        reservedSteps.add(new ColumnRead(readMask));
+        return new RowDelta(reservedSteps).encode();
     }
 
     private static boolean isGuarded(int slot, List<Step> steps) {
@@ -109,6 +113,7 @@ public final class RowDeltaEvaluator implements DeltaEvaluator {
                         && cells.replaceCell(slot, RowCells.encodeCell(SqlType.BIGINT, Math.addExact(number, amount)));
             }
             case Replacement(int slot, byte[] cell) -> cells.replaceCell(slot, cell);
+            case ColumnRead(long columnMask) -> !changes.changesColumn(columnMask);
         };
     }
 
