@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -41,6 +43,7 @@ final class Database {
     private final RocksDB rocks;
     private final RecoveryRecord recoveryRecord = new RecoveryRecord();
     private final ReferenceCount referenceCount = new ReferenceCount();
+    private final Set<RocksCursor> cursorsWithIterator = ConcurrentHashMap.newKeySet();
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
     private long durableSeqno;
     private long toleratedErrorCount;
@@ -131,7 +134,21 @@ final class Database {
         }
     }
 
+    void addCursor(RocksCursor cursor) {
+        cursorsWithIterator.add(cursor);
+    }
+
+    void removeCursor(RocksCursor cursor) {
+        cursorsWithIterator.remove(cursor);
+    }
+
+    /** An iterator pins the memtables and table files of the time at which it was opened, however long its client stalls. */
+    private void releaseIdleIterators() {
+        cursorsWithIterator.forEach(RocksCursor::releaseIdleIterator);
+    }
+
     void startFlush(long seqno) {
+        releaseIdleIterators();
         try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             execute(handle -> {
                 handle.flush(options);
@@ -145,6 +162,7 @@ final class Database {
 
     /** Atomically adds a table file that holds the recovery record of {@code seqno}, after all earlier flushes. */
     void ingestFile(Path file, long seqno) {
+        releaseIdleIterators();
         // Unlike an ingestion, a write waits while compaction is too far behind.
         writeEmptyBatch();
         try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {

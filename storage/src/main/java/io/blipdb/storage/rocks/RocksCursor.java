@@ -7,6 +7,7 @@ import io.blipdb.storage.CacheMissException;
 import io.blipdb.storage.StoreCursor;
 import io.blipdb.storage.ValuePrefixes;
 import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -15,7 +16,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
-/** A RocksDB iterator. Native bounds stop it at the end of the range instead of skipping the tombstones beyond it. */
+/** A RocksDB iterator. Native bounds stop it at the end of the range instead of skipping the tombstones beyond it. A flush closes
+ * the iterator from another thread, and the cursor then opens a new one at its key. */
 final class RocksCursor implements StoreCursor {
     private static final int INITIAL_BUFFER_BYTES = 256;
     private static final int MAX_BUFFER_BYTES = 16 << 10;
@@ -26,7 +28,11 @@ final class RocksCursor implements StoreCursor {
     private final Slice lowerBound;
     private final Slice upperBound;
     private final ReadOptions options;
-    private RocksIterator iterator;
+
+    /** Held during each use of {@code iterator}. Only {@link #releaseIdleIterator} contends for it. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private @Nullable RocksIterator iterator;
 
     /** Copying twice is faster than letting native code allocate the array. */
     private byte[] copyBuffer = new byte[INITIAL_BUFFER_BYTES];
@@ -35,6 +41,7 @@ final class RocksCursor implements StoreCursor {
     private long remainingCachedBytes;
     private long skippedKeyCount;
     private boolean isIteratorAtKey;
+    private boolean isPositioned;
     private boolean exhausted;
 
     /**
@@ -60,17 +67,26 @@ final class RocksCursor implements StoreCursor {
                 .setIterateLowerBound(lowerBound)
                 .setIterateUpperBound(upperBound)
                 .setMaxSkippableInternalKeys(CacheMissException.MAX_SKIPPED_KEY_COUNT);
-        this.iterator = rocks.newIterator(options);
     }
 
     @Override
     public boolean next() {
+        lock.lock();
+        try {
+            return moveToNextEntry();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean moveToNextEntry() {
         if (exhausted) {
             return false;
         }
         if (remainingCachedBytes < 0) {
             remainingCachedBytes = Long.MAX_VALUE;
-            reopenIterator(options.setFillCache(false));
+            closeIterator();
+            options.setFillCache(false);
         }
         try {
             exhausted = !moveIterator();
@@ -80,7 +96,8 @@ final class RocksCursor implements StoreCursor {
             }
             // RocksDB reports a long run of deleted keys only by failing the step.
             skippedKeyCount = CacheMissException.MAX_SKIPPED_KEY_COUNT;
-            reopenIterator(options.setMaxSkippableInternalKeys(0));
+            closeIterator();
+            options.setMaxSkippableInternalKeys(0);
             exhausted = !moveIterator();
         }
         return !exhausted;
@@ -100,24 +117,49 @@ final class RocksCursor implements StoreCursor {
 
     @Override
     public byte[] getValue() {
-        checkPositioned();
-        int length = iterator.value(copyBuffer);
-        return recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : iterator.value();
+        return readValue(false);
     }
 
     @Override
     public byte[] getValuePrefix() {
+        return readValue(true);
+    }
+
+    private byte[] readValue(boolean prefixOnly) {
         checkPositioned();
-        int length = iterator.value(copyBuffer);
-        int prefixLength = ValuePrefixes.computePrefixLength(length);
-        remainingCachedBytes -= length - prefixLength;
-        return recordCopy(prefixLength) ? Arrays.copyOf(copyBuffer, prefixLength) : iterator.value();
+        lock.lock();
+        try {
+            RocksIterator current = getIterator();
+            checkState(trySeekKey(current), "The snapshot has lost the cursor's key");
+            int length = current.value(copyBuffer);
+            int copiedLength = prefixOnly ? ValuePrefixes.computePrefixLength(length) : length;
+            remainingCachedBytes -= length - copiedLength;
+            return recordCopy(copiedLength) ? Arrays.copyOf(copyBuffer, copiedLength) : current.value();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Any thread may call it. A cursor that is in a step keeps its iterator until a later call. */
+    void releaseIdleIterator() {
+        if (lock.tryLock()) {
+            try {
+                closeIterator();
+            } finally {
+                lock.unlock();
+            }
+        }
     }
 
     @Override
     public void close() {
         exhausted = true;
-        iterator.close();
+        lock.lock();
+        try {
+            closeIterator();
+        } finally {
+            lock.unlock();
+        }
         options.close();
         lowerBound.close();
         upperBound.close();
@@ -133,45 +175,65 @@ final class RocksCursor implements StoreCursor {
         return complete;
     }
 
-    private void reopenIterator(ReadOptions changedOptions) {
-        iterator.close();
-        iterator = rocks.newIterator(changedOptions);
-        isIteratorAtKey = false;
+    private RocksIterator getIterator() {
+        if (iterator == null) {
+            iterator = rocks.newIterator(options);
+            database.addCursor(this);
+        }
+        return iterator;
+    }
+
+    private void closeIterator() {
+        if (iterator != null) {
+            database.removeCursor(this);
+            iterator.close();
+            iterator = null;
+            isIteratorAtKey = false;
+        }
+    }
+
+    /** Returns the iterator to {@code key} if it is new, or its last step has failed. */
+    private boolean trySeekKey(RocksIterator current) {
+        if (!isIteratorAtKey) {
+            current.seek(requireNonNull(key));
+            isIteratorAtKey = isIteratorValid(current);
+        }
+        return isIteratorAtKey;
     }
 
     /** Returns false at the end of the range. */
     private boolean moveIterator() {
-        if (key != null && !isIteratorAtKey) {
-            iterator.seek(key);
-            if (!isIteratorValid()) {
-                return false;
-            }
+        RocksIterator current = getIterator();
+        isPositioned = false;
+        if (key != null && !trySeekKey(current)) {
+            return false;
         }
         isIteratorAtKey = false;
         if (key != null && reverse) {
-            iterator.prev();
+            current.prev();
         } else if (key != null) {
-            iterator.next();
+            current.next();
         } else if (reverse) {
-            iterator.seekToLast();
+            current.seekToLast();
         } else {
-            iterator.seekToFirst();
+            current.seekToFirst();
         }
-        if (isIteratorValid()) {
-            int length = iterator.key(copyBuffer);
-            key = recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+        if (isIteratorValid(current)) {
+            int length = current.key(copyBuffer);
+            key = recordCopy(length) ? Arrays.copyOf(copyBuffer, length) : current.key();
             isIteratorAtKey = true;
+            isPositioned = true;
         }
         return isIteratorAtKey;
     }
 
     /** Returns false at the end of the range, and throws if the last step has failed. */
-    private boolean isIteratorValid() {
-        if (iterator.isValid()) {
+    private boolean isIteratorValid(RocksIterator current) {
+        if (current.isValid()) {
             return true;
         }
         try {
-            iterator.status();
+            current.status();
             return false;
         } catch (RocksDBException failure) {
             throw database.translateReadFailure(failure);
@@ -179,6 +241,6 @@ final class RocksCursor implements StoreCursor {
     }
 
     private void checkPositioned() {
-        checkState(isIteratorAtKey && !exhausted, "The cursor is not positioned on an entry");
+        checkState(isPositioned && !exhausted, "The cursor is not positioned on an entry");
     }
 }
