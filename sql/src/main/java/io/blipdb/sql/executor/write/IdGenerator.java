@@ -14,6 +14,7 @@ import io.blipdb.sql.executor.write.sequence.ValueBlock;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.StatementInputs.Kind;
 import io.blipdb.sql.expression.StatementInputs.Source;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -186,8 +187,14 @@ final class IdGenerator {
                 if (!context.isWorkerThread()) {
                     throw restart;
                 }
-                BlockingTransactions.awaitCompletion(restart.getReadyFuture());
+                BlockingTransactions.awaitInterruptibly(restart.getReadyFuture(), this::checkInterruption);
             }
+        }
+    }
+
+    private void checkInterruption() {
+        if (!context.getSession().sleep(Duration.ZERO)) {
+            throw context.getSession().createInterruptionError();
         }
     }
 }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines with different member ids over one store have separate sequences, like nodes. */
@@ -151,6 +152,33 @@ class AutoIncrementTest {
         }
 
         assertThat(insertRows(nodes.getFirst(), 1) + 1).isEqualTo(insertRows(nodes.getFirst(), 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "TRUNCATE t | INSERT INTO t (n) VALUES (1)",
+                "TRUNCATE t | INSERT INTO t (n) SELECT id FROM seat WHERE SLEEP(0.001) = 0",
+                "TRUNCATE t | INSERT INTO t VALUES (100000, 1)",
+                "DROP TABLE t; CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT) | INSERT INTO t (n) VALUES (1)"
+            })
+    void earlierTransactionIsReplayedOnAReplacedCounter(String definition, String insert) {
+        TestConnection other = nodes.getFirst();
+        TestConnection buyer = nodes.getLast();
+        other.execute("CREATE TABLE seat (id INT PRIMARY KEY, buyer INT); INSERT INTO seat VALUES (1, NULL)");
+        for (int index = 0; index < 100; index++) {
+            insertRows(other, 1);
+        }
+        // The buyer's node learns of a late version of the reservations, and its share is then too low.
+        insertRows(buyer, 1);
+        other.execute("INSERT INTO t VALUES (50000, 0)");
+        buyer.execute("BEGIN; UPDATE seat SET buyer = 7 WHERE id = 1");
+        other.execute(definition);
+
+        buyer.execute(insert + "; COMMIT");
+
+        assertThat(other.query("SELECT n, buyer FROM t, seat")).containsExactly("1|7");
     }
 
     private void shareTable() {

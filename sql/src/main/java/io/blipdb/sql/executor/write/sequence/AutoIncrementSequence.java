@@ -3,6 +3,7 @@ package io.blipdb.sql.executor.write.sequence;
 import com.google.common.primitives.UnsignedLongs;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Transaction;
+import io.blipdb.replication.TransactionException;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -133,10 +134,25 @@ public final class AutoIncrementSequence {
         if (pendingReservation.isDone()) {
             long requestedChunkSize = chunkSize;
             chunkSize = Math.round(meanValueCount);
+            Reservations known = reservations;
             pendingReservation = source.reserveValues(() -> createRequest(requestedChunkSize, maxValue))
+                    .thenApply(result -> requireSuccessor(result, known))
                     .whenComplete((result, _) -> endReservation(result));
         }
         return pendingReservation;
+    }
+
+    /**
+     * DDL deletes the record of a counter that it replaces, after which the versions start again. Only a transaction with an
+     * earlier definition of the table still uses that counter, and it cannot commit.
+     */
+    private static Reservations requireSuccessor(Reservations result, Reservations known) {
+        if (result.version() <= known.version() && !result.equals(known)) {
+            throw new TransactionException(
+                    TransactionException.Reason.CONFLICT,
+                    "The AUTO_INCREMENT counter of the table was replaced after the transaction's snapshot");
+        }
+        return result;
     }
 
     /** Includes the statements that arrived while the reservation waited for the lock, or they would queue again. */
