@@ -97,6 +97,10 @@ final class Balancer {
         return drawChannel(filter, share -> share.dampedWeight);
     }
 
+    boolean hasChannel(Predicate<NodeChannel> filter) {
+        return shareByChannel.keySet().stream().anyMatch(channel -> channel.isHealthy() && filter.test(channel));
+    }
+
     /** Counts one active session of {@code channel}, once an interval. Returns the channel to which it should move, or null. */
     @Nullable
     NodeChannel chooseMoveTarget(NodeChannel channel) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Keeps a fixed number of channels to each member and to each replica of one pool, and follows changes of them. In any pool but
  * the default one, the members get no sessions: they only report those changes and order fences. */
@@ -70,6 +71,14 @@ final class ChannelPool {
     /** Returns whether the cluster has reported that the pool has no node. */
     boolean isEmpty() {
         return isDirectoryKnown && replicas.isEmpty() && !isDefault();
+    }
+
+    boolean hasSeveralZones() {
+        return Stream.concat(isDefault() ? members.stream() : Stream.empty(), replicas.stream())
+                        .map(NodeAddress::zone)
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     /** Adopts the nodes that a node has reported. A configured address wins, since the router may need another route. */

@@ -35,6 +35,9 @@ final class NodeChannel implements FrameListener {
     private final RouterCore router;
     private final NodeAddress node;
     private final long dialNanos;
+    private NodeProcess process;
+    private boolean isAccepted;
+    private boolean hasHandshake;
     private final ChannelHealth health;
     private final ChannelFence fence;
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
@@ -57,6 +60,7 @@ final class NodeChannel implements FrameListener {
     NodeChannel(RouterCore router, NodeAddress node, boolean isReplica, Dialer dialer) {
         this.router = router;
         this.node = node;
+        process = router.getProcess(node);
         health = new ChannelHealth(isReplica);
         dialNanos = router.getNowNanos();
         fence = new ChannelFence(dialNanos);
@@ -65,6 +69,10 @@ final class NodeChannel implements FrameListener {
 
     NodeAddress getNode() {
         return node;
+    }
+
+    NodeProcess getProcess() {
+        return process;
     }
 
     /** Nodes of release 0.3.0 do not. */
@@ -239,7 +247,7 @@ final class NodeChannel implements FrameListener {
 
     void close() {
         sink.close();
-        onClosed();
+        releaseStreams();
     }
 
     @Override
@@ -262,10 +270,13 @@ final class NodeChannel implements FrameListener {
                 evictionTimeoutNanos = body.readLong();
                 acceptsPreviews = body.isReadable() && body.readBoolean();
                 state = State.OPEN;
+                process = router.getProcess(node);
+                process.recordNewChannel();
                 sendPing();
             }
             case PONG -> {
                 health.recordHeartbeat(Heartbeat.readFrom(body), router.readClock());
+                process.setDraining(health.isDraining());
                 pendingCloses.removeIf(pending -> pending.pingCount() < health.getHeartbeatCount());
             }
             case FENCED -> router.onFenceReply(FenceReply.readFrom(body));
@@ -275,7 +286,14 @@ final class NodeChannel implements FrameListener {
     }
 
     @Override
+    public void onAccepted() {
+        isAccepted = true;
+    }
+
+    @Override
     public void onConnected() {
+
+        hasHandshake = true;
         router.onNodeConnected(node);
     }
 
@@ -286,6 +304,17 @@ final class NodeChannel implements FrameListener {
 
     @Override
     public void onClosed() {
+        if (isDialing() && !hasHandshake) {
+            process.recordRefusal(router.getNowNanos());
+        }
+        // The kernel accepts connections for a stalled process, whose earlier channels this router has closed.
+        if (isOpen() || (isDialing() && isAccepted && !hasHandshake)) {
+            process.recordClose(router.getNowNanos());
+        }
+        releaseStreams();
+    }
+
+    private void releaseStreams() {
         if (state == State.CLOSED) {
             return;
         }

@@ -1,5 +1,7 @@
 package io.blipdb.router.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.blipdb.router.core.ClientInput.Demand;
 import io.blipdb.router.protocol.CommitOutcome;
 import io.blipdb.router.protocol.Fields;
@@ -10,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ public final class RoutedSession {
     private final ClientLink client;
     private final ClientInput input = new ClientInput();
     private final SessionImage image = new SessionImage();
+    private final RequestAttempts attempts = new RequestAttempts();
 
     private Phase phase = Phase.UNGREETED;
     private @Nullable LoginRecord login = new LoginRecord();
@@ -54,6 +58,12 @@ public final class RoutedSession {
 
     private @Nullable Stream stream;
     private byte @Nullable [] request;
+
+    /** Whether {@code request} is the ROLLBACK that replaces a failed one. The client gets an error instead of its response. */
+    private boolean isRequestReplaced;
+
+    /** Whether a part of {@code request} has committed, and the client has the response to that part. */
+    private boolean isRequestContinued;
 
     /** A BEGIN that the client has had its answer to, and that the image lacks until the next response. */
     private byte @Nullable [] answeredBegin;
@@ -182,7 +192,11 @@ public final class RoutedSession {
 
     /** Called at each tick while the channel of {@code source} is unhealthy and another one is healthy. */
     void onChannelFailing(Stream source) {
-        if (!source.channel().hasFailedFor(lagToleranceNanos)) {
+        // A request under which a second node stalls may be the cause, and would take a third before either has
+        // crashed.
+        if (!source.channel()
+                .hasFailedFor(
+                        attempts.hasFailedNode(router.getNowNanos()) ? MAX_LAG_TOLERANCE_NANOS : lagToleranceNanos)) {
             return;
         }
         if (source.equals(probe)) {
@@ -247,6 +261,9 @@ public final class RoutedSession {
 
     /** Called at each tick while the session has no stream. */
     void continueWaiting() {
+        if (phase == Phase.CLOSED) {
+            releaseAbandonedLocks();
+        }
         if (phase == Phase.CLOSED || stream != null) {
             return;
         }
@@ -254,7 +271,7 @@ public final class RoutedSession {
             attachOrWait();
             forwardInput();
         }
-        if (stream != null || (phase == Phase.IDLE && input.isEmpty())) {
+        if (stream != null || phase == Phase.CLOSED || (phase == Phase.IDLE && input.isEmpty())) {
             waitStartNanos = router.getNowNanos();
         } else if (router.getNowNanos() - waitStartNanos > NODE_WAIT_TIMEOUT_NANOS) {
             router.countEvent(RouterCounter.LOST_SESSIONS);
@@ -290,6 +307,9 @@ public final class RoutedSession {
     }
 
     void attachOrWait() {
+        if (!attempts.isEmpty() && !tryAdmitRequest()) {
+            return;
+        }
         Stream promoted = probe;
         probe = null;
         NodeChannel channel = promoted == null ? chooseChannel() : promoted.channel();
@@ -297,6 +317,34 @@ public final class RoutedSession {
         if (channel != null) {
             attachStream(promoted == null ? channel.openStream(this) : promoted, promoted != null);
         }
+    }
+
+    /** Fails or replaces a request under which two nodes have crashed. Returns whether the session may take a stream now. */
+    private boolean tryAdmitRequest() {
+        if (attempts.hasReachedCrashLimit(router.hasSeveralZones())) {
+            failRequest(requireNonNull(request));
+            return phase != Phase.CLOSED;
+        }
+        boolean isUndecided = attempts.mayHaveReachedCrashLimit(router.hasSeveralZones(), router.getNowNanos());
+        router.setWaiting(this, isUndecided);
+        return !isUndecided;
+    }
+
+    /** The request is fenced. It may be a COMMIT, after whose failure no transaction must stay open. */
+    private void failRequest(byte[] packet) {
+        attempts.clear();
+        if (!isRequestReplaced && !isRequestContinued && !RequestPackets.isExecution(packet)) {
+            isRequestReplaced = true;
+            request = RequestPackets.encodeRollback();
+            return;
+        }
+        if (!isRequestContinued) {
+            client.writeOutput(RouterError.NODE_CRASHES.encodePacket(true));
+        }
+        // If nodes have crashed under the ROLLBACK too, the replay is the cause, and must not be sent again.
+        isResumableAfterClose = !isRequestReplaced && !isRequestContinued;
+        closeAsLost();
+        releaseAbandonedLocks();
     }
 
     /** Returns whether the session has neither a request nor an open transaction, so that nobody waits for its move. */
@@ -328,7 +376,20 @@ public final class RoutedSession {
 
     private @Nullable NodeChannel chooseChannel() {
         NodeChannel channel = login == null ? null : chooseChannelWithCapacity(login);
-        return channel == null ? router.chooseChannel(login != null) : channel;
+        if (channel != null) {
+            return channel;
+        }
+        return login == null ? chooseResumptionChannel() : router.chooseChannel(true);
+    }
+
+    /**
+     * The channel must be writable, since the images of all
+     * sessions that move at once would otherwise be copied to its queue.
+     */
+    private @Nullable NodeChannel chooseResumptionChannel() {
+        Predicate<NodeChannel> isPreferred = attempts.preferZones(router.getBalancer(), router.getNowNanos());
+        return router.getBalancer()
+                .chooseChannel(isPreferred.and(channel -> channel.getSink().isWritable()));
     }
 
     private @Nullable NodeChannel chooseChannelWithCapacity(LoginRecord pendingLogin) {
@@ -381,7 +442,7 @@ public final class RoutedSession {
         lagToleranceNanos = 0;
         hasProbed = false;
         NodeChannel target = canRebalance() ? chooseMoveTarget(current.channel()) : null;
-        if (target != null) {
+        if (target != null && target.getSink().isWritable()) {
             router.countEvent(RouterCounter.BALANCING_MOVES);
             detachStream(current, FrameType.ABANDON, false);
             attachStream(target.openStream(this), false);
@@ -460,7 +521,11 @@ public final class RoutedSession {
         answeredBegin = null;
         lagToleranceNanos = 0;
         hasProbed = false;
-        if (!tryWriteOutput(output)) {
+        attempts.clear();
+        isRequestContinued = progress.hasFlag(Progress.CONTINUES);
+        boolean hasRolledBack = isRequestReplaced && !RouterError.isErrorPacket(output);
+        isRequestReplaced = false;
+        if (!tryWriteOutput(hasRolledBack ? RouterError.NODE_CRASHES.encodePacket(true) : output)) {
             return;
         }
         if (login != null) {
@@ -550,6 +615,9 @@ public final class RoutedSession {
         hasProbed = false;
         lagToleranceNanos = Math.clamp(2 * lagToleranceNanos, LAG_TOLERANCE_NANOS, MAX_LAG_TOLERANCE_NANOS);
         isAwaitingFence = phase == Phase.REPEATABLE;
+        if (isAwaitingFence && RequestPackets.hasSql(requireNonNull(request))) {
+            attempts.addAttempt(stream.channel(), router.getNowNanos());
+        }
         detachStream(stream, FrameType.ABANDON, isAwaitingFence);
         if (isAwaitingFence) {
             router.setWaiting(this, true);
@@ -567,7 +635,7 @@ public final class RoutedSession {
     }
 
     private void startProbe() {
-        NodeChannel channel = router.chooseChannel(false);
+        NodeChannel channel = chooseResumptionChannel();
         if (channel != null) {
             probe = channel.openStream(this);
             probe.sendFrame(FrameType.RESUME, image.createResumption(true)::writeTo);
@@ -605,7 +673,9 @@ public final class RoutedSession {
      */
     private void releaseAbandonedLocks() {
         NodeChannel channel = login == null && !isAwaitingFence ? router.chooseControlChannel() : null;
-        if (channel == null) {
+        boolean isDeferred = channel != null && !channel.getSink().isWritable();
+        router.setWaiting(this, isDeferred);
+        if (channel == null || isDeferred) {
             return;
         }
         Stream opened = channel.openStream(this);

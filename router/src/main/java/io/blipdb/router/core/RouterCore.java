@@ -7,6 +7,7 @@ import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.NodeDirectory;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ public final class RouterCore {
 
     private final SessionMemory memory;
     private final Set<RoutedSession> waitingSessions = new LinkedHashSet<>();
+    private final Map<NodeAddress, NodeProcess> processByNode = new HashMap<>();
     private final long[] counters = new long[RouterCounter.values().length];
     private long lastReadingNanos;
     private long nowNanos;
@@ -114,7 +116,7 @@ public final class RouterCore {
         for (NodeChannel channel : pool.getChannels()) {
             channel.listStreams().forEach(stream -> stream.session().onClientClosed());
         }
-        return pool.getChannels().stream().noneMatch(NodeChannel::hasUnconfirmedStreams);
+        return waitingSessions.isEmpty() && pool.getChannels().stream().noneMatch(NodeChannel::hasUnconfirmedStreams);
     }
 
     public RouterStatus getStatus() {
@@ -163,6 +165,17 @@ public final class RouterCore {
 
     void countEvent(RouterCounter counter) {
         counters[counter.ordinal()]++;
+    }
+
+    /** Returns the process of {@code node} that has not crashed, which may have yet to start. */
+    NodeProcess getProcess(NodeAddress node) {
+        return processByNode.compute(
+                node, (_, known) -> known == null || known.hasCrashed() ? new NodeProcess() : known);
+    }
+
+    /** Returns whether the nodes that get the sessions are in more than one zone. */
+    boolean hasSeveralZones() {
+        return pool.hasSeveralZones();
     }
 
     boolean hasHealthyChannel() {

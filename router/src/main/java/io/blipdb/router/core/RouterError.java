@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
-/** The errors that the router itself sends before it closes a client. All other packets come from nodes. */
+/** The errors that the router itself sends. All other packets come from nodes. */
 enum RouterError {
     TOO_MANY_CONNECTIONS(1040, "08004", "Too many connections to the router"),
     OUT_OF_MEMORY(1041, "HY000", "Out of resources: the router's memory for sessions is exhausted"),
+    NODE_CRASHES(
+            1213,
+            "40001",
+            "Two nodes crashed while they executed this statement, which may be the cause; its transaction was rolled back"),
     EMPTY_POOL(
             1047,
             "08S01",
@@ -34,10 +38,13 @@ enum RouterError {
 
     /** Returns whether {@code packet}, which may come from a node, is an error with this code. */
     boolean matchesPacket(ByteBuf packet) {
-        int payloadIndex = packet.readerIndex() + PACKET_HEADER_BYTES;
+        return isErrorPacket(packet)
+                && packet.getUnsignedShortLE(packet.readerIndex() + PACKET_HEADER_BYTES + 1) == code;
+    }
+
+    static boolean isErrorPacket(ByteBuf packet) {
         return packet.readableBytes() >= PACKET_HEADER_BYTES + PREFIX_BYTES
-                && packet.getUnsignedByte(payloadIndex) == ERROR_HEADER
-                && packet.getUnsignedShortLE(payloadIndex + 1) == code;
+                && packet.getUnsignedByte(packet.readerIndex() + PACKET_HEADER_BYTES) == ERROR_HEADER;
     }
 
     /** Encodes the response to a request or, without {@code isResponse}, what replaces the greeting. */

@@ -64,6 +64,12 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
     }
 
     @Override
+    public void channelActive(ChannelHandlerContext context) {
+        listener.onAccepted();
+        context.fireChannelActive();
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
             // A flush may report this, in the middle of the listener's own work.

@@ -19,4 +19,7 @@ public interface FrameListener {
     void onWritable();
 
     void onClosed();
+
+    /** The TCP connection is established, which needs only the kernel of the other end. */
+    default void onAccepted() {}
 }

@@ -1,0 +1,86 @@
+package io.blipdb.router.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The nodes that one request has left without a response. It may be the reason why they crash. */
+final class RequestAttempts {
+    private static final int MAX_CRASH_COUNT = 2;
+
+    /** A node that runs out of memory stalls first, so it may crash after the request has left, until {@code expiryNanos}. */
+    private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos) {
+        String zone() {
+            return channel.getNode().zone();
+        }
+
+        boolean hasCrashed() {
+            return process.hasCrashed() && process.getCloseNanos() - expiryNanos < 0;
+        }
+
+        boolean mayHaveCrashed(long nowNanos) {
+            return hasCrashed() || (process.isSuspected(nowNanos) && process.getCloseNanos() - expiryNanos < 0);
+        }
+    }
+
+    private final List<Attempt> attempts = new ArrayList<>();
+
+    void addAttempt(NodeChannel channel, long nowNanos) {
+        attempts.removeIf(attempt -> nowNanos - attempt.expiryNanos() > 0 && !attempt.mayHaveCrashed(nowNanos));
+        attempts.add(new Attempt(channel, channel.getProcess(), nowNanos + channel.getEvictionTimeoutNanos()));
+    }
+
+    void clear() {
+        attempts.clear();
+    }
+
+    boolean isEmpty() {
+        return attempts.isEmpty();
+    }
+
+    /** Returns whether a node that the request has left has crashed, or is still stalled and may yet crash. */
+    boolean hasFailedNode(long nowNanos) {
+        return attempts.stream()
+                .anyMatch(attempt -> attempt.hasCrashed()
+                        || (attempt.channel().isFailing() && nowNanos - attempt.expiryNanos() < 0));
+    }
+
+    /** Selects the zones that the request has not left if one is healthy, then those without a crash, and then all. */
+    Predicate<NodeChannel> preferZones(Balancer balancer, long nowNanos) {
+        Predicate<NodeChannel> isUntried =
+                channel -> !hasAttemptIn(channel.getNode().zone());
+        Predicate<NodeChannel> isIntact =
+                channel -> !mayHaveCrashIn(channel.getNode().zone(), nowNanos);
+        if (balancer.hasChannel(isUntried)) {
+            return isUntried;
+        }
+        return balancer.hasChannel(isIntact) ? isIntact : _ -> true;
+    }
+
+    private boolean hasAttemptIn(String zone) {
+        return attempts.stream().anyMatch(attempt -> attempt.zone().equals(zone));
+    }
+
+    private boolean mayHaveCrashIn(String zone, long nowNanos) {
+        return attempts.stream().anyMatch(attempt -> attempt.zone().equals(zone) && attempt.mayHaveCrashed(nowNanos));
+    }
+
+    /** With {@code hasSeveralZones}, the crashes of one zone count once, since they may have a common cause. */
+    boolean hasReachedCrashLimit(boolean hasSeveralZones) {
+        return reachesLimit(Attempt::hasCrashed, hasSeveralZones);
+    }
+
+    /** Like {@link #hasReachedCrashLimit}, but also counts the crashes that are not confirmed yet. */
+    boolean mayHaveReachedCrashLimit(boolean hasSeveralZones, long nowNanos) {
+        return reachesLimit(attempt -> attempt.mayHaveCrashed(nowNanos), hasSeveralZones);
+    }
+
+    private boolean reachesLimit(Predicate<Attempt> isCounted, boolean hasSeveralZones) {
+        return attempts.stream()
+                        .filter(isCounted)
+                        .<Object>map(attempt -> hasSeveralZones ? attempt.zone() : attempt.process())
+                        .distinct()
+                        .count()
+                >= MAX_CRASH_COUNT;
+    }
+}
