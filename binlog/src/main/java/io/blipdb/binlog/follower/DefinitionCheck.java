@@ -14,9 +14,10 @@ import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
+import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.AlterAction;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
@@ -201,7 +202,7 @@ final class DefinitionCheck {
             }
         }
         Expression bound = TableExpressions.bindText(expression, operands);
-        var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
+        var context = new BudgetedContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
         return !hasRow(row -> {
             Object value = bound.evaluate(Arrays.copyOf(row, operands.size()), context);
             return value != null && !condition.test(value);
@@ -240,12 +241,22 @@ final class DefinitionCheck {
                 false,
                 ColumnMask.ALL,
                 LockMode.PLAIN)) {
-            while (rows.next()) {
-                if (condition.test(table.getLayout().decodeRow(rows.getValue()))) {
-                    return true;
+            return BudgetedContext.callWithOwnBudget(DefinitionCheck::checkInterruption, () -> {
+                while (rows.next()) {
+                    checkInterruption();
+                    if (condition.test(table.getLayout().decodeRow(rows.getValue()))) {
+                        return true;
+                    }
                 }
-            }
-            return false;
+                return false;
+            });
+        }
+    }
+
+    /** {@link Follower} interrupts the thread of an applier that has to stop. */
+    private static void checkInterruption() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
         }
     }
 

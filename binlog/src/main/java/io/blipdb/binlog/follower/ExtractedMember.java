@@ -4,8 +4,8 @@ import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.ExpressionNode.FunctionCall;
@@ -91,8 +91,7 @@ record ExtractedMember(int position, String pointer, boolean isJsonValue, Expres
             return false;
         }
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), document)) {
-            Object actual =
-                    expression.evaluate(row, new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false));
+            Object actual = expression.evaluate(row, new BudgetedContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false));
             boolean isEqual = actual == null;
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 // MariaDB rejects a document with an unpaired surrogate.

@@ -3,6 +3,7 @@ package io.blipdb.server.command;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.Node;
+import io.blipdb.sql.ddl.online.ExecutionMarkers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
@@ -37,6 +38,7 @@ final class NodeProcess {
 
     private static Node startNode(NodeConfig config) throws IOException {
         try {
+            OutOfMemoryHook.setFile(ExecutionMarkers.getOutOfMemoryFile(config.dataDirectory()));
             return new Node(config);
         } catch (IOException e) {
             // The message of a FileSystemException is only the path.

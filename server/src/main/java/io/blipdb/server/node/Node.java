@@ -229,7 +229,7 @@ public final class Node {
                 config.sql().slowQueryThreshold(),
                 config.dataDirectory(),
                 new SecretCipher(config.getCredentials().readEncryptionKey()),
-                config.dataDirectory().resolve("connection-ids"),
+                config.dataDirectory(),
                 category -> new RotatingFiles(auditDirectory, category.getFilePrefix(), categoryBytes));
     }
 

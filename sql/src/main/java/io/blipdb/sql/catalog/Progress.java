@@ -2,6 +2,7 @@ package io.blipdb.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.LockMode;
 import io.blipdb.replication.Transaction;
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param batchCount the batches committed in all phases
  * @param failure the error with which the change was cancelled, kept for the session that started it. From
  *     cluster version 4 it is stored first, and a change that has one is never published.
+ * @param crashedExecutionId from cluster version 6, the first execution during which a node ran out of heap
  */
 public record Progress(
         Phase phase,
         byte[] nextKey,
         long rowCount,
         long batchCount,
-        @Nullable Failure failure) {
+        @Nullable Failure failure,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long crashedExecutionId) {
     /** The phases, in order. */
     public enum Phase {
         BACKFILL,
@@ -40,7 +43,7 @@ public record Progress(
     }
 
     public static Progress startPhase(Phase phase, long batchCount) {
-        return new Progress(phase, new byte[0], 0, batchCount, null);
+        return new Progress(phase, new byte[0], 0, batchCount, null, null);
     }
 
     /** Returns null once the change is published. */
@@ -63,11 +66,30 @@ public record Progress(
     }
 
     public Progress afterEmptyBatch() {
-        return new Progress(phase, nextKey, rowCount, batchCount + 1, failure);
+        return new Progress(phase, nextKey, rowCount, batchCount + 1, failure, crashedExecutionId);
+    }
+
+    /** Returns the progress after one more batch, from which {@code newPhase} continues at {@code newKey}. */
+    public Progress afterBatch(Phase newPhase, byte[] newKey, long newRowCount) {
+        return new Progress(newPhase, newKey, newRowCount, batchCount + 1, failure, crashedExecutionId);
+    }
+
+    /** Records that a node ran out of heap during {@code executionId}. A second such execution fails the change. */
+    public Progress afterOutOfMemory(long executionId) {
+        if (crashedExecutionId == null || crashedExecutionId == executionId) {
+            return new Progress(phase, nextKey, rowCount, batchCount, failure, executionId);
+        }
+        return withFailure(new SqlException(
+                ErrorCode.OUT_OF_RESOURCES, "nodes ran out of heap twice while they executed this schema change"));
     }
 
     public Progress withFailure(SqlException error) {
         return new Progress(
-                phase, nextKey, rowCount, batchCount, new Failure(error.getCode(), requireNonNull(error.getMessage())));
+                phase,
+                nextKey,
+                rowCount,
+                batchCount,
+                new Failure(error.getCode(), requireNonNull(error.getMessage())),
+                crashedExecutionId);
     }
 }

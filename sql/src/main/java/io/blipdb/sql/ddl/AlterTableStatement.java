@@ -87,11 +87,14 @@ final class AlterTableStatement {
         });
         long rowCount = pendingChange
                 .map(pending -> {
-                    long visitedCount = SchemaChanges.finishChange(
-                            context.disableInterruption().transactions(),
-                            pending.change().id(),
-                            context.loadProbe(),
-                            () -> checkInterruption(context));
+                    long visitedCount = context.markers()
+                            .callWithMarker(
+                                    pending.change().id(),
+                                    () -> SchemaChanges.finishChange(
+                                            context.disableInterruption().transactions(),
+                                            pending.change().id(),
+                                            context.loadProbe(),
+                                            () -> checkInterruption(context)));
                     warnOfKeptCounter(pending.change(), pending.oldCounterId(), context);
                     return pending.reportsRows() ? visitedCount : 0;
                 })

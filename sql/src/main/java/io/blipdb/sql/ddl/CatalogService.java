@@ -16,6 +16,7 @@ import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.Progress;
 import io.blipdb.sql.ddl.edit.CatalogPropagation;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.ddl.online.ExecutionMarkers;
 import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.ddl.online.NodeLoadProbe;
 import io.blipdb.sql.ddl.online.SchemaChangeRecovery;
@@ -28,11 +29,13 @@ import io.blipdb.sql.parser.tree.ProgramDefinition;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one node's schema and account statements, and resumes the schema changes that other nodes abandon. */
 public final class CatalogService implements AutoCloseable {
@@ -40,6 +43,7 @@ public final class CatalogService implements AutoCloseable {
 
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
+    private final ExecutionMarkers markers;
     private final SchemaChangeRecovery recovery;
     private final CredentialVault vault;
     private final CredentialSealing sealing;
@@ -50,10 +54,12 @@ public final class CatalogService implements AutoCloseable {
             TransactionManager transactionManager,
             CatalogCache catalogCache,
             CredentialVault vault,
-            LongSupplier statementCounter) {
+            LongSupplier statementCounter,
+            @Nullable Path markerDirectory) {
+        this.markers = new ExecutionMarkers(markerDirectory);
         this.transactions = new CatalogTransactions(transactionManager, catalogCache);
         this.loadProbe = new NodeLoadProbe(transactionManager, statementCounter);
-        this.recovery = new SchemaChangeRecovery(transactions, loadProbe, STALL_TIMEOUT);
+        this.recovery = new SchemaChangeRecovery(transactions, loadProbe, markers, STALL_TIMEOUT);
         this.vault = vault;
         this.sealing = new CredentialSealing(transactions, vault);
     }
@@ -146,6 +152,7 @@ public final class CatalogService implements AutoCloseable {
                                 names,
                                 transactions.withLockWaitTimeout(getLockWaitTimeout(context)),
                                 loadProbe,
+                                markers,
                                 vault,
                                 () -> isClosed,
                                 !(statement instanceof AccountStatement))

@@ -21,6 +21,7 @@ import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.TableEdits;
+import io.blipdb.sql.ddl.online.ExecutionMarkers;
 import io.blipdb.sql.ddl.online.LoadProbe;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
@@ -53,6 +54,7 @@ record DefinitionContext(
         NameResolver names,
         CatalogTransactions transactions,
         LoadProbe loadProbe,
+        ExecutionMarkers markers,
         CredentialVault vault,
         BooleanSupplier isNodeStopping,
         boolean isLogged) {
@@ -81,6 +83,7 @@ record DefinitionContext(
                 names,
                 transactions.withInterruptCheck(check),
                 loadProbe,
+                markers,
                 vault,
                 isNodeStopping,
                 isLogged);

@@ -110,11 +110,14 @@ public final class SqlEngine implements AutoCloseable {
         activity = new ClusterActivity(sessions, statementDigests, transactionManager.getActivityMessenger());
         nodeName = options.nodeName();
         auditLog = options.audit() == null ? null : new AuditLog(options.audit(), nodeName);
-        Path idPath = options.connectionIdFile();
-        connectionIdFile =
-                idPath == null ? null : new ConnectionIdFile(idPath, sessions.getIds(), sessions::listOpenIds);
+        Path stateDirectory = options.stateDirectory();
+        connectionIdFile = stateDirectory == null
+                ? null
+                : new ConnectionIdFile(
+                        stateDirectory.resolve("connection-ids"), sessions.getIds(), sessions::listOpenIds);
         credentialVault = new CredentialVault(options.credentialCipher());
-        catalogService = new CatalogService(transactionManager, catalogCache, credentialVault, this::getStatementCount);
+        catalogService = new CatalogService(
+                transactionManager, catalogCache, credentialVault, this::getStatementCount, stateDirectory);
         workers = new WorkerPool(options.workerThreadCount());
         loginFailures = new LoginFailureCounter(transactionManager, workers::execute);
         planCache = new PlanCache(new StatementPlanner(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowQueryThreshold the initial {@code long_query_time}
  * @param spillDirectory an existing directory for the rows of statements that do not fit in memory
  * @param credentialCipher seals the credentials of accounts
- * @param connectionIdFile keeps the connection ids of moved sessions from being allocated after a restart
+ * @param stateDirectory keeps what the next process needs: the connection ids in use, and the running schema changes
  * @param audit null for no audit log
  */
 public record SqlEngineOptions(
@@ -25,7 +25,7 @@ public record SqlEngineOptions(
         Duration slowQueryThreshold,
         Path spillDirectory,
         SecretCipher credentialCipher,
-        @Nullable Path connectionIdFile,
+        @Nullable Path stateDirectory,
         @Nullable AuditSinks audit) {
     private static final String PROCESS_KEY = UUID.randomUUID().toString();
 

@@ -61,7 +61,7 @@ final class BatchExecutor {
             return processRows(transaction, plan, progress);
         }
         rowLimit = maxRowCount;
-        var _ = processRows(transaction, plan, new Progress(progress.phase(), lookaheadKey, 0, 0, null));
+        var _ = processRows(transaction, plan, progress.afterBatch(progress.phase(), lookaheadKey, 0));
         return progress.afterEmptyBatch();
     }
 
@@ -149,8 +149,7 @@ final class BatchExecutor {
             for (; cursor.next(); rowCount++) {
                 byte[] key = cursor.getKey();
                 if (rowCount == rowLimit || writtenBytes >= MAX_WRITTEN_BYTES || readBytes >= MAX_READ_BYTES) {
-                    return new Progress(
-                            progress.phase(), key, progress.rowCount() + rowCount, progress.batchCount() + 1, null);
+                    return progress.afterBatch(progress.phase(), key, progress.rowCount() + rowCount);
                 }
                 byte[] value = cursor.getValue();
                 readBytes += value.length;
@@ -159,7 +158,7 @@ final class BatchExecutor {
         }
         Progress.Phase nextPhase = plan.skipEmptyPhases(backfills ? Progress.Phase.VALIDATE : Progress.Phase.PUBLISH);
         long visitedCount = nextPhase == Progress.Phase.PUBLISH ? progress.rowCount() + rowCount : 0;
-        return new Progress(nextPhase, new byte[0], visitedCount, progress.batchCount() + 1, null);
+        return progress.afterBatch(nextPhase, new byte[0], visitedCount);
     }
 
     /** {@code value} is at least as new as the transaction's snapshot, so certifying from that snapshot covers it. */

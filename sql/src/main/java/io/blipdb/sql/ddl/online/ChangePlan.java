@@ -8,11 +8,11 @@ import io.blipdb.sql.catalog.ResolvedForeignKey;
 import io.blipdb.sql.catalog.SchemaChange;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
 import io.blipdb.sql.executor.StatementContext;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.expression.EvaluationContext;
-import io.blipdb.sql.expression.StrictEvaluationContext;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -31,7 +31,7 @@ final class ChangePlan implements RowChangeListener {
         // A migration must accept what a non-strict session has stored.
         EvaluationContext context = change.isMigration()
                 ? new ValueComparison.LenientContext(change, ValueComparison.ZERO_DATE_MODES)
-                : new StrictEvaluationContext(
+                : new BudgetedContext(
                         ZoneId.of(change.timeZoneId()),
                         Instant.ofEpochMilli(change.startEpochMillis()),
                         mode -> mode.equals(RowConverter.KEEP_ZERO_MODE) && Boolean.TRUE.equals(change.keepsZeroIds()));
@@ -89,6 +89,11 @@ final class ChangePlan implements RowChangeListener {
 
     @Override
     public void onRowChange(
+            StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+        BudgetedContext.runForStatement(context, () -> applyRowChange(context, oldRow, newRow));
+    }
+
+    private void applyRowChange(
             StatementContext context, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
         try {
             @Nullable Object[] targetRow = writer.applyWrite(context.getTransaction(), oldRow, newRow);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
@@ -45,6 +46,7 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     private final CatalogTransactions transactions;
     private final LoadProbe loadProbe;
     private final FormerKeyspaceLocks formerKeyspaceLocks;
+    private final ExecutionMarkers markers;
     private final Duration stallTimeout;
     private final TableMigration migration;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
@@ -56,6 +58,13 @@ public final class SchemaChangeRecovery implements AutoCloseable {
 
     /** Starts a thread that takes over any change that commits no batch for {@code stallTimeout}. */
     public SchemaChangeRecovery(CatalogTransactions transactions, LoadProbe loadProbe, Duration stallTimeout) {
+        this(transactions, loadProbe, new ExecutionMarkers(null), stallTimeout);
+    }
+
+    /** Also records its executions in {@code markers}, and reports the crashes that those have recorded. */
+    public SchemaChangeRecovery(
+            CatalogTransactions transactions, LoadProbe loadProbe, ExecutionMarkers markers, Duration stallTimeout) {
+        this.markers = markers;
         this.transactions = transactions;
         this.loadProbe = loadProbe;
         this.formerKeyspaceLocks = new FormerKeyspaceLocks(transactions.manager());
@@ -77,6 +86,9 @@ public final class SchemaChangeRecovery implements AutoCloseable {
                         .<Map<Integer, Long>>executeBlocking(this::readBatchCounts)
                         .keySet();
             }
+            if (isReady) {
+                reportCrashes();
+            }
             Map<Integer, Long> batchCounts = isReady ? readBatchCounts() : Map.of();
             Map<Integer, Long> stalledChanges =
                     Maps.difference(previousBatchCounts, batchCounts).entriesInCommon();
@@ -87,6 +99,23 @@ public final class SchemaChangeRecovery implements AutoCloseable {
             LOGGER.info("Cannot resume a schema change now: {}", failure.getMessage());
         } catch (RuntimeException failure) {
             LOGGER.error("Failed to resume a schema change", new RedactedFailure(failure));
+        }
+    }
+
+    private void reportCrashes() {
+        if (transactions.manager().getClusterVersion() < VersionRange.CURRENT_VERSION) {
+            return;
+        }
+        for (ExecutionMarkers.Execution crash : markers.listCrashes()) {
+            LOGGER.warn("This node ran out of heap while it executed schema change {}", crash.groupId());
+            new SchemaChangeRunner(transactions, crash.groupId(), loadProbe).recordOutOfMemory(crash.id());
+            markers.removeCrash(crash);
+        }
+    }
+
+    private void checkRunning() {
+        if (executor.isShutdown()) {
+            throw new TransactionException(TransactionException.Reason.OUTCOME_UNKNOWN, "The node is stopping");
         }
     }
 
@@ -133,11 +162,18 @@ public final class SchemaChangeRecovery implements AutoCloseable {
     }
 
     private void executeChange(int groupId, long initialBatchCount) {
+        markers.callWithMarker(groupId, () -> {
+            executeSteps(groupId, initialBatchCount);
+            return true;
+        });
+    }
+
+    private void executeSteps(int groupId, long initialBatchCount) {
         // No client would learn of a timeout.
         var runner = new SchemaChangeRunner(
                 transactions.withLockWaitTimeout(ChronoUnit.FOREVER.getDuration()), groupId, loadProbe);
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (!executor.isShutdown() && runner.executeStep()) {
+        while (!executor.isShutdown() && runner.executeStep(this::checkRunning)) {
             if (stopwatch.elapsed().compareTo(stallTimeout) >= 0) {
                 // A long change must not delay the migration of a table for which writes wait.
                 migrateTables();

@@ -26,6 +26,8 @@ import io.blipdb.sql.ddl.edit.LockedRowsException;
 import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
+import io.blipdb.sql.executor.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +47,11 @@ final class SchemaChangeRunner {
 
     private static final Duration WEAK_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A batch is attempted this often, {@link #MEMORY_RETRY_DELAY} apart, while other statements hold memory that it may need. */
+    private static final int MAX_MEMORY_ATTEMPT_COUNT = 10;
+
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(1);
+
     private final CatalogTransactions transactions;
     private final int groupId;
     private final BatchExecutor batchExecutor;
@@ -53,6 +60,7 @@ final class SchemaChangeRunner {
     private long committedBatchCount;
     private long visitedRowCount;
     private long pauseNanos;
+    private int memoryFailureCount;
 
     SchemaChangeRunner(CatalogTransactions transactions, int groupId, LoadProbe loadProbe) {
         this.transactions = transactions;
@@ -83,7 +91,7 @@ final class SchemaChangeRunner {
     /** Cancels the change if {@code interruptCheck} throws an {@link SqlException} before its publication commits. */
     boolean executeStep(Runnable interruptCheck) {
         try {
-            if (commitBatch() || !publicationWait.pollAttempt(this::commitEmptyBatch)) {
+            if (commitBatch(interruptCheck) || !publicationWait.pollAttempt(this::commitEmptyBatch)) {
                 return true;
             }
             publishChange(interruptCheck);
@@ -107,9 +115,23 @@ final class SchemaChangeRunner {
             }
             return true;
         } catch (SqlException error) {
+            if (error.getCode() == ErrorCode.OUT_OF_SORTMEMORY
+                    && MemoryAccount.STATEMENT_POOL.getAvailableBytes() < MemoryAccount.PROCESS_LIMIT_BYTES
+                    && ++memoryFailureCount < MAX_MEMORY_ATTEMPT_COUNT) {
+                pauseNanos = MEMORY_RETRY_DELAY.toNanos();
+                return true;
+            }
             cancelChange(error, interruptCheck);
         }
         return false;
+    }
+
+    /** Records that a node ran out of heap during the execution {@code executionId}. Repeating the call has no effect. */
+    void recordOutOfMemory(long executionId) {
+        transactions
+                .manager()
+                .executeBlocking(
+                        transaction -> updateProgress(transaction, progress -> progress.afterOutOfMemory(executionId)));
     }
 
     /** Discards the target and its data, unless the change has ended already. */
@@ -184,7 +206,7 @@ final class SchemaChangeRunner {
     }
 
     /** Returns false if no batch remains. */
-    private boolean commitBatch() {
+    private boolean commitBatch(Runnable interruptCheck) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(pauseNanos));
         pauseNanos = 0;
         Stopwatch totalTime = Stopwatch.createStarted();
@@ -194,13 +216,14 @@ final class SchemaChangeRunner {
             BlockingTransactions.awaitCompletion(
                     transaction.getStatementControl().beginStatement());
             executionTime.start();
-            if (!BlockingTransactions.executeStatement(transaction, this::executeBatch)) {
+            if (!BlockingTransactions.executeStatement(transaction, _ -> executeBatch(transaction, interruptCheck))) {
                 return false;
             }
             executionTime.stop();
             BlockingTransactions.awaitCompletion(transaction.commit());
         }
         batchExecutor.recordCommit();
+        memoryFailureCount = 0;
         committedBatchCount++;
         long elapsedNanos = totalTime.elapsed().toNanos();
         pauseNanos = pacer.recordBatch(
@@ -208,21 +231,36 @@ final class SchemaChangeRunner {
         return true;
     }
 
-    private boolean executeBatch(Transaction transaction) {
+    private boolean executeBatch(Transaction transaction, Runnable interruptCheck) {
         Catalog catalog = transactions.cache().getCatalog(transaction);
         for (Table table : findChangingTables(catalog)) {
             int changeId = requireNonNull(table.getPendingChange()).id();
             Progress progress = readProgressOrFail(transaction, changeId);
             if (progress != null && progress.phase() != Progress.Phase.PUBLISH) {
                 transaction.requireUnchanged(table.getDescriptorKey());
-                batchExecutor
-                        .executeBatch(transaction, new ChangePlan(table, catalog), progress, pacer.getMaxRowCount())
+                BudgetedContext.callWithOwnBudget(
+                                () -> {
+                                    interruptCheck.run();
+                                    checkPending(changeId);
+                                },
+                                () -> batchExecutor.executeBatch(
+                                        transaction, new ChangePlan(table, catalog), progress, pacer.getMaxRowCount()))
                         .writeTo(transaction, changeId);
                 return true;
             }
             visitedRowCount = progress == null ? 0 : progress.rowCount();
         }
         return false;
+    }
+
+    /** Ends a long batch once its change has failed or ended on any node. */
+    private void checkPending(int changeId) {
+        try (Transaction snapshot = transactions.manager().beginLocalRead()) {
+            readProgressOrFail(snapshot, changeId);
+            if (findChangingTables(transactions.cache().getCatalog(snapshot)).isEmpty()) {
+                throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
+            }
+        }
     }
 
     /** Throws the failure that any runner has stored. */

@@ -13,9 +13,9 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.Expression;
-import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.type.Values;
 import io.blipdb.sql.type.convert.ColumnAssigner;
 import java.time.Instant;
@@ -51,7 +51,7 @@ final class ValueComparison {
     }
 
     /** Stores what a session without strict mode would. */
-    static final class LenientContext extends StrictEvaluationContext {
+    static final class LenientContext extends BudgetedContext {
         LenientContext(SchemaChange change, Set<String> sqlModes) {
             super(ZoneId.of(change.timeZoneId()), Instant.ofEpochMilli(change.startEpochMillis()), sqlModes::contains);
         }

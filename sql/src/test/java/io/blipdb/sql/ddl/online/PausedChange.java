@@ -18,6 +18,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.table.TableAlteration;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.BudgetedContext;
 import io.blipdb.sql.expression.StrictEvaluationContext;
 import io.blipdb.sql.parser.ParserOptions;
 import io.blipdb.sql.parser.SqlParser;
@@ -72,6 +73,10 @@ final class PausedChange {
         });
     }
 
+    int getId() {
+        return changeId;
+    }
+
     /** Returns false once the change has ended. */
     boolean executeStep() {
         return new SchemaChangeRunner(transactions, changeId, loadProbe).executeStep();
@@ -83,8 +88,10 @@ final class PausedChange {
         BlockingTransactions.executeStatement(transaction, _ -> {
             Catalog catalog = transactions.cache().getCatalog(transaction);
             ChangePlan plan = new ChangePlan(catalog.getChangingTables().getFirst(), catalog);
-            return batchExecutor.executeBatch(
-                    transaction, plan, Progress.readFrom(transaction, changeId), BatchPacer.BUSY_ROW_COUNT);
+            return BudgetedContext.callWithOwnBudget(
+                    () -> {},
+                    () -> batchExecutor.executeBatch(
+                            transaction, plan, Progress.readFrom(transaction, changeId), BatchPacer.BUSY_ROW_COUNT));
         });
         return transaction;
     }
