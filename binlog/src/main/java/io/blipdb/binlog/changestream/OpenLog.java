@@ -1,5 +1,7 @@
 package io.blipdb.binlog.changestream;
 
+import static io.blipdb.binlog.changestream.EncodingException.callEncoder;
+import static io.blipdb.binlog.changestream.EncodingException.runEncoder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -116,14 +118,10 @@ final class OpenLog implements Closeable {
         }
         try {
             writeEvents(writes);
-        } catch (TransactionEncoder.StoreReadException localFailure) {
-            throw localFailure;
-        } catch (RuntimeException unencodable) {
-            // It depends on the data alone, so it would stop every node, and again after each restart.
+        } catch (EncodingException unencodable) {
+            // Any other failure is this node's own, and stops it.
             LOGGER.error("The binary log ends before seqno {}", writes.getSeqno(), new RedactedFailure(unencodable));
-            failure = unencodable instanceof TransactionEncoder.EncodingException
-                    ? unencodable.getMessage()
-                    : "The commit at seqno " + writes.getSeqno() + " cannot be encoded";
+            failure = unencodable.getMessage();
         }
     }
 
@@ -152,7 +150,8 @@ final class OpenLog implements Closeable {
         for (int index = 0; index < writes.getCount(); index++) {
             byte[] key = writes.getKey(index);
             if (Keys.getKeyspaceId(key) == Keys.CATALOG_KEYSPACE_ID) {
-                schema.applyRecord(key, writes.getValue(index));
+                byte[] value = writes.getValue(index);
+                runEncoder(writes.getSeqno(), () -> schema.applyRecord(key, value));
                 changesCatalog = true;
             } else if (Keys.getKeyspaceId(key) == CatalogKeys.BINARY_LOG_KEYSPACE_ID) {
                 applyClock(key, writes.getValue(index));
@@ -162,12 +161,10 @@ final class OpenLog implements Closeable {
             }
         }
         if (changesCatalog) {
-            maxFileBytes = getSettings().getMaxFileBytes();
+            maxFileBytes = callEncoder(writes.getSeqno(), getSettings()::getMaxFileBytes);
         }
         if (statement != null) {
-            LoggedStatement logged = CatalogCodec.decodeRecord(statement, LoggedStatement.class);
-            events.writeStatement(
-                    end.transactionNumber() + 1, logged, getSettings().getDialect());
+            LoggedStatement logged = writeStatement(writes.getSeqno(), statement);
             endTransaction(writes.getSeqno());
             if (!Boolean.TRUE.equals(logged.hasRows())) {
                 return;
@@ -177,6 +174,15 @@ final class OpenLog implements Closeable {
                 .writeTransaction()) {
             endTransaction(writes.getSeqno());
         }
+    }
+
+    private LoggedStatement writeStatement(long seqno, byte[] record) {
+        return callEncoder(seqno, () -> {
+            LoggedStatement logged = CatalogCodec.decodeRecord(record, LoggedStatement.class);
+            events.writeStatement(
+                    end.transactionNumber() + 1, logged, getSettings().getDialect());
+            return logged;
+        });
     }
 
     private void endTransaction(long seqno) {

@@ -32,24 +32,6 @@ final class TransactionEncoder {
     /** Further previous values are read twice, so that a large transaction needs little heap. */
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    /** A failure that depends on the data alone, and would therefore stop every node. */
-    static final class EncodingException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        EncodingException(String message, Throwable cause) {
-            super(message, cause);
-        }
-    }
-
-    /** A failure of this node's store, which the other nodes do not share. */
-    static final class StoreReadException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        StoreReadException(Throwable cause) {
-            super("Cannot read a row for the binary log", cause);
-        }
-    }
-
     private final CommittedWrites writes;
     private final LogSchema schema;
     private final EventBuffer buffer;
@@ -106,8 +88,9 @@ final class TransactionEncoder {
         }
         int updateCount = 0;
         for (int index = updateIndexes.nextSetBit(0); index >= 0; index = updateIndexes.nextSetBit(index + 1)) {
-            byte[] previous =
-                    updateCount < retainedValues.size() ? retainedValues.get(updateCount++) : readPreviousValue(index);
+            byte[] previous = updateCount < retainedValues.size()
+                    ? retainedValues.get(updateCount++)
+                    : writes.readPreviousValue(index);
             writeChange(index, RowChange.UPDATE, previous, writes.getValue(index));
         }
         for (int index = insertIndexes.nextSetBit(0); index >= 0; index = insertIndexes.nextSetBit(index + 1)) {
@@ -123,7 +106,7 @@ final class TransactionEncoder {
 
     /** Writes a deletion at once, and notes the other changes. */
     private void classifyWrite(int index, TableFormat table) {
-        byte[] previous = readPreviousValue(index);
+        byte[] previous = writes.readPreviousValue(index);
         byte[] value = writes.getValue(index);
         boolean yieldsToTransientRow = previous != null
                 && !transientUniqueKeys.isEmpty()
@@ -149,21 +132,13 @@ final class TransactionEncoder {
         }
     }
 
-    private byte @Nullable [] readPreviousValue(int index) {
-        try {
-            return writes.readPreviousValue(index);
-        } catch (RuntimeException failure) {
-            throw new StoreReadException(failure);
-        }
-    }
-
     /** Returns the primary {@code key} of a row, and its entries in unique indexes. */
-    private static List<RowKey> listUniqueKeys(TableFormat table, byte[] key, byte[] value) {
+    private List<RowKey> listUniqueKeys(TableFormat table, byte[] key, byte[] value) {
         TableLayout layout = table.getTable().getLayout();
-        @Nullable Object[] row = layout.decodeRow(value);
+        @Nullable Object[] row = decodeRow(layout, value);
         List<RowKey> keys = new ArrayList<>(List.of(new RowKey(key)));
         for (IndexLayout secondary : layout.getSecondaryLayouts()) {
-            IndexEntry entry = secondary.encodeEntry(row, key);
+            IndexEntry entry = encodeEntry(secondary, row, key);
             if (entry.isUnique()) {
                 keys.add(new RowKey(entry.key()));
             }
@@ -175,15 +150,23 @@ final class TransactionEncoder {
         for (IndexLayout secondary : layout.getSecondaryLayouts()) {
             if (secondary.getIndex().unique()) {
                 byte[] key = writes.getKey(index);
-                IndexEntry oldEntry = secondary.encodeEntry(layout.decodeRow(previous), key);
+                IndexEntry oldEntry = encodeEntry(secondary, decodeRow(layout, previous), key);
                 if (oldEntry.isUnique()
-                        && !oldEntry.hasSameBytes(secondary.encodeEntry(layout.decodeRow(value), key))
+                        && !oldEntry.hasSameBytes(encodeEntry(secondary, decodeRow(layout, value), key))
                         && getWrittenUniqueKeys().contains(new RowKey(oldEntry.key()))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private @Nullable Object[] decodeRow(TableLayout layout, byte[] value) {
+        return EncodingException.<@Nullable Object[]>callEncoder(writes.getSeqno(), () -> layout.decodeRow(value));
+    }
+
+    private IndexEntry encodeEntry(IndexLayout index, @Nullable Object[] row, byte[] key) {
+        return EncodingException.callEncoder(writes.getSeqno(), () -> index.encodeEntry(row, key));
     }
 
     private Set<RowKey> getWrittenUniqueKeys() {
@@ -234,8 +217,7 @@ final class TransactionEncoder {
                 table.writeRow(buffer, value);
             }
         } catch (RuntimeException failure) {
-            throw new EncodingException(
-                    "A row of " + table.getTable().getQualifiedName() + " cannot be encoded", failure);
+            throw new EncodingException("A row of " + table.getTable().getQualifiedName(), failure);
         }
     }
 
@@ -244,6 +226,7 @@ final class TransactionEncoder {
     }
 
     private @Nullable TableFormat findTable(byte[] key) {
-        return schema.findFormat(Keys.getKeyspaceId(key));
+        return EncodingException.<@Nullable TableFormat>callEncoder(
+                writes.getSeqno(), () -> schema.findFormat(Keys.getKeyspaceId(key)));
     }
 }
