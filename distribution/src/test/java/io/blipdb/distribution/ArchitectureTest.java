@@ -108,6 +108,22 @@ class ArchitectureTest {
     }
 
     @Test
+    void periodicTasksOutlastTheirFailures() {
+        noClasses()
+                .that()
+                // These modules lie below PeriodicTasks. Each of their tasks handles its failures.
+                .haveNameNotMatching(
+                        ".*[.](PeriodicTasks|GroupRuntime|ReplicaThreads|BackgroundRateLimit|RouterServer)")
+                .and()
+                .resideOutsideOfPackages("io.blipdb.testkit..", "io.blipdb.bench..")
+                .should()
+                .callCodeUnitWhere(
+                        target(HasName.Predicates.nameMatching("scheduleWithFixedDelay|scheduleAtFixedRate")))
+                .because("an executor cancels a task after its first exception")
+                .check(CLASSES);
+    }
+
+    @Test
     void noClassUsesTheCachesOfGuava() {
         noClasses()
                 .should()

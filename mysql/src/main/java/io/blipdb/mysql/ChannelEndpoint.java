@@ -18,6 +18,7 @@ import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Ping;
 import io.blipdb.router.protocol.Resumption;
+import io.blipdb.sql.error.PeriodicTasks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
@@ -94,7 +95,7 @@ final class ChannelEndpoint implements FrameListener {
         barrierProbe = new BarrierProbe(channels, eventLoop);
         queryBatches = new QueryBatches(loop, channels, eventLoop);
         // With a fixed delay, the time for which this process is paused does not count as the router's silence.
-        ticks = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticks = PeriodicTasks.scheduleTask(eventLoop, this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         loop.getChannels().add(this);
         loop.getResources().acceptedRouterSubjects().add(router.subject());
     }

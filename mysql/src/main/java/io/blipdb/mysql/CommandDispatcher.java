@@ -97,7 +97,7 @@ final class CommandDispatcher {
             // A router that repeated the command on another node would find the locks lost, and close the connection.
             CompletableFuture<?> pin = output.pinSession();
             if (pin.state() != Future.State.SUCCESS) {
-                pin.thenRun(() -> dispatchCommand(payload));
+                pin.thenRun(output.guardTask(() -> dispatchCommand(payload)));
                 return;
             }
         }

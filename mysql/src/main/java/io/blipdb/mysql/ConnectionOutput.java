@@ -85,10 +85,15 @@ final class ConnectionOutput implements Client {
     @Override
     public void runOnEventLoop(Runnable task) {
         if (eventLoop.inEventLoop()) {
-            task.run();
+            connection.runGuarded(task);
         } else {
-            eventLoop.execute(task);
+            eventLoop.execute(guardTask(task));
         }
+    }
+
+    @Override
+    public Runnable guardTask(Runnable task) {
+        return () -> connection.runGuarded(task);
     }
 
     @Override

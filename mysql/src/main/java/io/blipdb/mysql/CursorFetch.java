@@ -37,7 +37,7 @@ record CursorFetch(Connection connection, SqlEngine engine, ResultCursor cursor)
             output.getResponses().writeCursorStatus(cursor.isOpen());
             output.finishRequest();
         } else {
-            output.flushOutput().thenRun(() -> sendRows(remainingCount));
+            output.flushOutput().thenRun(output.guardTask(() -> sendRows(remainingCount)));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.blipdb.mysql;
 
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.PeriodicTasks;
 import io.blipdb.sql.error.SqlException;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Set;
@@ -28,7 +29,12 @@ final class LoopConnections {
         // Unlike a submitted task, a task that another task schedules does not run before the next poll.
         requestQueue = new RequestQueue(task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS));
         // With a fixed delay, the time for which the process itself is paused does not count against its clients.
-        eventLoop.scheduleWithFixedDelay(() -> connections.forEach(Connection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(
+                eventLoop,
+                () -> connections.forEach(connection -> connection.runGuarded(connection::checkTimeouts)),
+                1,
+                1,
+                TimeUnit.SECONDS);
     }
 
     ServerResources getResources() {

@@ -4,6 +4,7 @@ import static io.blipdb.mysql.TestRouter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.router.protocol.CommitOutcome;
 import io.blipdb.router.protocol.FenceReply;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,29 @@ class ChannelEndpointTest {
                         repeatGreeting("app1", changed),
                         repeatGreeting("app1", settings)))
                 .allMatch(frame -> frame.type() == FrameType.CLOSE);
+    }
+
+    /** The request would otherwise never end, and keep its locks. */
+    @Test
+    void failedContinuationClosesItsConnection() throws Exception {
+        var closeCount = new AtomicInteger();
+        Transport transport = Reflection.newProxy(Transport.class, (_, method, _) -> switch (method.getName()) {
+            case "getEventLoop" -> eventLoop;
+            case "close" -> closeCount.incrementAndGet();
+            default -> null;
+        });
+        ConnectionOutput output = eventLoop
+                .submit(() -> new Connection(transport, loop, 0).getOutput())
+                .get();
+        Runnable continuation = () -> {
+            throw new IllegalStateException("The continuation has a bug");
+        };
+
+        output.runOnEventLoop(continuation);
+        eventLoop.execute(() -> output.runOnEventLoop(continuation));
+        eventLoop.execute(output.guardTask(continuation));
+
+        assertThat(eventLoop.submit(closeCount::get).get()).isEqualTo(3);
     }
 
     /** The node closes the statements of an abandoned stream at once, while its worker may still reach the commit. */

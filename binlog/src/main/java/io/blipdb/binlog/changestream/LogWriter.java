@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.blipdb.replication.ChangeSink;
 import io.blipdb.replication.CommittedWrites;
 import io.blipdb.sql.catalog.CatalogKeys;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,8 +56,12 @@ public final class LogWriter implements ChangeSink, Closeable {
         log = opened;
         maintenance = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("binlog-files").factory());
-        var _ = maintenance.scheduleWithFixedDelay(
-                () -> maintainFiles(opened), SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                maintenance,
+                () -> maintainFiles(opened),
+                SYNC_INTERVAL_MILLIS,
+                SYNC_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override

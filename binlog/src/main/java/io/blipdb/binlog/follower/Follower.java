@@ -11,6 +11,7 @@ import io.blipdb.sql.account.AccountIdentity;
 import io.blipdb.sql.binlog.ApplierSession;
 import io.blipdb.sql.binlog.FencedException;
 import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -68,8 +69,8 @@ public final class Follower implements AutoCloseable {
             String nodeName,
             LongSupplier clusterId) {
         var follower = new Follower(manager, sessionFactory, cipher, nodeName, clusterId);
-        follower.executor.scheduleWithFixedDelay(
-                follower::pollRecords, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                follower.executor, follower::pollRecords, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return follower;
     }
 

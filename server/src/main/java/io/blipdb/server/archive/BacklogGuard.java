@@ -16,6 +16,7 @@ import io.blipdb.server.archive.ArchiveMessage.EntriesReply;
 import io.blipdb.server.archive.ArchiveMessage.EntriesRequest;
 import io.blipdb.server.archive.ArchiveMessage.Report;
 import io.blipdb.server.archive.CoverageFile.Content;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,7 +83,7 @@ public final class BacklogGuard implements Closeable {
             throws IOException {
         var guard = new BacklogGuard(runtime, replica, dataDirectory, isArchiving);
         guard.messenger.setMessageHandler(guard::handleMessage);
-        var _ = guard.timer.scheduleWithFixedDelay(guard::onTick, 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(guard.timer, guard::onTick, 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return guard;
     }
 

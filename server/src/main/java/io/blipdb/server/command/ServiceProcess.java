@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
+import io.blipdb.sql.error.RedactedFailure;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.Security;
@@ -21,6 +22,8 @@ final class ServiceProcess {
 
     static void prepareProcess() {
         LOGGING.getLogger("io.blipdb").setLevel(Level.INFO);
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) ->
+                LOGGER.error("Thread {} has failed", thread.getName(), new RedactedFailure(failure)));
         // The JVM's defaults of 30 and 10 seconds would hide a node's new address.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");

@@ -10,6 +10,7 @@ import io.blipdb.group.GroupEvent;
 import io.blipdb.mysql.MySqlServer;
 import io.blipdb.mysql.RequestStatistics;
 import io.blipdb.replication.PeerMessenger;
+import io.blipdb.sql.error.PeriodicTasks;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.util.List;
@@ -19,12 +20,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Samples a node on its own thread, and answers the admin port's queries. */
 public final class NodeMonitor implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
     private static final long SAMPLE_INTERVAL_MILLIS = 50;
 
     /** {@code commitLatencies} returns the microseconds of the commits since its last call. */
@@ -57,7 +55,7 @@ public final class NodeMonitor implements Closeable {
 
     public static NodeMonitor start(Sources sources, Timeline timeline) {
         NodeMonitor monitor = new NodeMonitor(sources, timeline);
-        monitor.sampler.scheduleWithFixedDelay(monitor::takeSample, 0, SAMPLE_INTERVAL_MILLIS, MILLISECONDS);
+        PeriodicTasks.scheduleTask(monitor.sampler, monitor::takeSample, 0, SAMPLE_INTERVAL_MILLIS, MILLISECONDS);
         return monitor;
     }
 
@@ -103,18 +101,13 @@ public final class NodeMonitor implements Closeable {
     }
 
     private void takeSample() {
-        try {
-            long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
-            Observation observation = sources.observations().get();
-            Histogram commitMicros = sources.commitLatencies().get();
-            RequestStatistics requests = sources.sqlServer().pollRequests();
-            trackBlips(observation, requests, nowMillis);
-            trafficMeter.recordSample(observation, commitMicros, requests, nowMillis);
-            metrics.recordSample(commitMicros, requests);
-        } catch (RuntimeException e) {
-            // The executor would cancel all later samples without a message.
-            LOGGER.error("Cannot sample the node's status", e);
-        }
+        long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
+        Observation observation = sources.observations().get();
+        Histogram commitMicros = sources.commitLatencies().get();
+        RequestStatistics requests = sources.sqlServer().pollRequests();
+        trackBlips(observation, requests, nowMillis);
+        trafficMeter.recordSample(observation, commitMicros, requests, nowMillis);
+        metrics.recordSample(commitMicros, requests);
     }
 
     private void trackBlips(Observation observation, RequestStatistics requests, long nowMillis) {

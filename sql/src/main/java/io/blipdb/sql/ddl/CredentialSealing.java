@@ -7,6 +7,7 @@ import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -37,7 +38,7 @@ final class CredentialSealing implements AutoCloseable {
     }
 
     void start() {
-        timer.scheduleWithFixedDelay(this::checkAccounts, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(timer, this::checkAccounts, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

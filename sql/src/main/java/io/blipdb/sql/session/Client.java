@@ -27,6 +27,14 @@ public interface Client extends RowOutput {
     /** Runs {@code task} at once if the caller is the event loop, and queues it there otherwise. */
     void runOnEventLoop(Runnable task);
 
+    /**
+     * Returns a task for the event loop that disconnects the client if {@code task} throws, since its request would never end.
+     * {@link #runOnEventLoop} does so too. {@link #getEventLoop} cannot, because completions are batched by its identity.
+     */
+    default Runnable guardTask(Runnable task) {
+        return task;
+    }
+
     InetSocketAddress getAddress();
 
     /** Returns the objects of the connection that each request uses. It is first called after the login. */

@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -46,7 +47,7 @@ final class ConnectionIdFile implements AutoCloseable {
         this.openIds = openIds;
         loadContents();
         saveContents();
-        timer.scheduleWithFixedDelay(this::saveIfDue, 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(timer, this::saveIfDue, 1, 1, TimeUnit.SECONDS);
     }
 
     synchronized void saveIfDue() {

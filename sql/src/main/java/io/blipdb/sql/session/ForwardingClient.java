@@ -33,6 +33,11 @@ abstract class ForwardingClient implements Client {
     }
 
     @Override
+    public Runnable guardTask(Runnable task) {
+        return delegate.guardTask(task);
+    }
+
+    @Override
     public InetSocketAddress getAddress() {
         return delegate.getAddress();
     }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Sets;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.sql.catalog.CatalogCodec;
+import io.blipdb.sql.error.PeriodicTasks;
 import io.blipdb.sql.session.SessionRegistry.KillOutcome;
 import io.blipdb.sql.session.SessionRegistry.KillRequest;
 import java.time.Duration;
@@ -73,12 +74,14 @@ final class PeerSessions implements AutoCloseable {
         this.sessions = sessions;
         this.messenger = messenger;
         messenger.setMessageHandler(this::handleMessage);
-        timer.scheduleWithFixedDelay(
+        PeriodicTasks.scheduleTask(
+                timer,
                 () -> pendingKills.values().forEach(this::sendRequests),
                 RESEND_INTERVAL_MILLIS,
                 RESEND_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
-        timer.scheduleWithFixedDelay(
+        PeriodicTasks.scheduleTask(
+                timer,
                 () -> {
                     reserveForeignIds();
                     if (isPrimary.getAsBoolean()) {

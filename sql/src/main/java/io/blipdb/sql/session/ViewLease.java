@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import io.blipdb.replication.TransactionManager;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,7 @@ final class ViewLease implements AutoCloseable {
     void startRenewals() {
         isStarted = true;
         long intervalNanos = transactionManager.getEvictionTimeout().toNanos() / RENEWALS_PER_TIMEOUT;
-        timer.scheduleWithFixedDelay(this::renewLease, 0, intervalNanos, TimeUnit.NANOSECONDS);
+        PeriodicTasks.scheduleTask(timer, this::renewLease, 0, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     boolean isValid() {

@@ -8,6 +8,8 @@ import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds compaction to its {@link BackgroundBudget}. At full speed it takes whole cores for many seconds, and its writes
@@ -15,6 +17,7 @@ import org.rocksdb.RocksDBException;
  * of a byte of wide rows, so the limit is adjusted to the measured CPU time. See {@code journal/store-compaction.md}.
  */
 final class BackgroundRateLimit implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundRateLimit.class);
     private static final long MAX_COUNTED_FILE_BYTES = 128 << 20;
     private static final long REFILL_PERIOD_MICROS = 5_000;
     private static final long ADJUSTMENT_INTERVAL_MILLIS = 100;
@@ -84,7 +87,16 @@ final class BackgroundRateLimit implements AutoCloseable {
         if (!timerStarted) {
             timerStarted = true;
             var _ = timer.scheduleWithFixedDelay(
-                    this::adjustLimit, 0, ADJUSTMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    this::adjustLimitOrLog, 0, ADJUSTMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** An exception would cancel all further adjustments. */
+    private void adjustLimitOrLog() {
+        try {
+            adjustLimit();
+        } catch (RuntimeException failure) {
+            LOGGER.error("Cannot adjust the rate limit of compactions", failure);
         }
     }
 

@@ -16,7 +16,7 @@ import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.ddl.edit.CatalogTransactions;
 import io.blipdb.sql.ddl.edit.FormerKeyspaceLocks;
 import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.RedactedFailure;
+import io.blipdb.sql.error.PeriodicTasks;
 import io.blipdb.sql.error.SqlException;
 import java.time.Clock;
 import java.time.Duration;
@@ -70,8 +70,12 @@ public final class SchemaChangeRecovery implements AutoCloseable {
         this.formerKeyspaceLocks = new FormerKeyspaceLocks(transactions.manager());
         this.stallTimeout = stallTimeout;
         this.migration = new TableMigration(transactions, Clock.systemUTC());
-        executor.scheduleWithFixedDelay(
-                this::resumeStalledChanges, stallTimeout.toMillis(), stallTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                executor,
+                this::resumeStalledChanges,
+                stallTimeout.toMillis(),
+                stallTimeout.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     private void resumeStalledChanges() {
@@ -97,13 +101,11 @@ public final class SchemaChangeRecovery implements AutoCloseable {
             migrateTables();
         } catch (TransactionException failure) {
             LOGGER.info("Cannot resume a schema change now: {}", failure.getMessage());
-        } catch (RuntimeException failure) {
-            LOGGER.error("Failed to resume a schema change", new RedactedFailure(failure));
         }
     }
 
     private void reportCrashes() {
-        if (transactions.manager().getClusterVersion() < VersionRange.CURRENT_VERSION) {
+        if (transactions.manager().getClusterVersion() < VersionRange.VERSION_6) {
             return;
         }
         for (ExecutionMarkers.Execution crash : markers.listCrashes()) {

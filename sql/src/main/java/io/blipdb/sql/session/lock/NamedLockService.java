@@ -15,6 +15,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.LockRecord;
+import io.blipdb.sql.error.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,8 +90,12 @@ public final class NamedLockService implements AutoCloseable {
         this.keyPrefix = keyPrefix;
         this.transactionManager = transactionManager;
         reconciler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        reconciler.scheduleWithFixedDelay(
-                this::reconcileLocks, RECONCILE_INTERVAL_MILLIS, RECONCILE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                reconciler,
+                this::reconcileLocks,
+                RECONCILE_INTERVAL_MILLIS,
+                RECONCILE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     /** Returns the connection id of the holder of {@code name} on any node, or null. Blocks for a read barrier. */
