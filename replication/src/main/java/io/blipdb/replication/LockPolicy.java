@@ -55,6 +55,10 @@ public record LockPolicy(
         return new LockPolicy(newKind, waitTimeout, replay, children, allowsChaining, order);
     }
 
+    public LockPolicy withOrder(Order newOrder) {
+        return new LockPolicy(kind, waitTimeout, replay, children, allowsChaining, newOrder);
+    }
+
     public LockPolicy withChaining(boolean isAllowed) {
         return new LockPolicy(kind, waitTimeout, replay, children, isAllowed, order);
     }

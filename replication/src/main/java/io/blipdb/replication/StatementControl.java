@@ -67,7 +67,7 @@ public interface StatementControl {
      */
     void restartStatement();
 
-    /** Forgets the accesses and pending locks of an execution that a {@link WouldBlockException} has ended and that was rolled back. */
+    /** Forgets the accesses and pending locks of an execution that has failed, as by {@link WouldBlockException}, and was rolled back. */
     void discardExecution();
 
     /** Cancels the wait for a lock or snapshot, if any, of a statement that has failed. The transaction stays open. */

@@ -474,7 +474,7 @@ final class LockAcquisition {
             }
         }
         List<Lock> request = settings.getPolicy().order() == LockPolicy.Order.ACCESSES
-                ? LockSets.sortByAccesses(locks, data.getTable().getAccesses())
+                ? LockSets.sortByAccesses(locks, data.getTable().getStatementAccesses())
                 : locks;
         CompletableFuture<@Nullable Void> wait =
                 manager.acquireLocks(owner, request, keys, releasedLocks, purpose, timeoutNanos);

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.blipdb.program.Condition;
 import io.blipdb.program.Request;
 import io.blipdb.replication.IsolationLevel;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.StatementKind;
@@ -43,6 +44,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,9 @@ final class CallSegment {
     /** Whether the lock policy is that of a query, although the statement is planned as a write. */
     private boolean hasQueryPolicy;
 
+    /** Whether the lock policy requests the locks in the order of the statements. */
+    private boolean hasStatementOrder;
+
     CallSegment(Session session, ExecutionControl control, ProgramRunner runner) {
         this.session = session;
         this.state = session.getState();
@@ -95,6 +100,7 @@ final class CallSegment {
         hasEnteredProcedure = false;
         handlingPrograms.clear();
         setQueryPolicy(false);
+        setStatementOrder(false);
     }
 
     /** Returns whether the latest execution has got past the arguments of the client's CALL. */
@@ -149,11 +155,24 @@ final class CallSegment {
             hasQueryPolicy = isQuery;
             StatementKind kind =
                     isQuery ? StatementKind.QUERY : runner.getRoot().getPlan().getStatementKind(false);
-            state.getTransaction()
-                    .getTransaction()
-                    .getStatementControl()
-                    .updateLockPolicy(policy -> policy.withKind(kind));
+            updateLockPolicy(policy -> policy.withKind(kind));
         }
+    }
+
+    /**
+     * A transaction that outlasts the segment cannot yield in a deadlock, so its locks must not be requested in another order than
+     * that of the statements. That order forbids deltas, and therefore holds only from the end of an execution.
+     */
+    private void setStatementOrder(boolean isStatementOrder) {
+        if (isStatementOrder != hasStatementOrder) {
+            hasStatementOrder = isStatementOrder;
+            LockPolicy.Order order = isStatementOrder ? LockPolicy.Order.ACCESSES : LockPolicy.Order.KEYS;
+            updateLockPolicy(policy -> policy.withOrder(order));
+        }
+    }
+
+    private void updateLockPolicy(UnaryOperator<LockPolicy> update) {
+        state.getTransaction().getTransaction().getStatementControl().updateLockPolicy(update);
     }
 
     /** Reports the conditions and the row count of a call that ends to the client's statement and to {@code sink}. */
@@ -228,6 +247,7 @@ final class CallSegment {
         private int dataStatementCount;
         private long changedRowCount;
         private boolean hasLocked = root.getPlan().locksRowsInArguments();
+        private boolean hasLockedTwice;
         private boolean hasWritten = hasLocked;
         private boolean hasQueried;
         private boolean hasEndedTransaction = isAutocommitted && hasArgumentData;
@@ -259,6 +279,7 @@ final class CallSegment {
                 throw restartWithout(beginKey);
             }
             setQueryPolicy(isInOpenTransaction && !hasWritten);
+            setStatementOrder(isInOpenTransaction && hasLockedTwice);
         }
 
         /** Returns false if the segment has to end before {@code request}. */
@@ -304,6 +325,7 @@ final class CallSegment {
                 dataStatementCount++;
                 hasEndedTransaction |= isAutocommitted && transactionStart == null;
                 if (writes || (plan != null && !plan.isCall() && plan.hasLockingRead())) {
+                    hasLockedTwice = hasLocked;
                     hasLocked = true;
                     changedRowCount += Math.max(0, state.getRowCount());
                 }

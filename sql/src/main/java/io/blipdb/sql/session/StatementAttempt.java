@@ -366,7 +366,7 @@ final class StatementAttempt implements ResultSink {
         if (transaction != null) {
             transaction.getStatementControl().cancelStatement();
             if (savepoint != null) {
-                transaction.getStatementControl().restartStatement();
+                transaction.getStatementControl().discardExecution();
             }
         }
     }

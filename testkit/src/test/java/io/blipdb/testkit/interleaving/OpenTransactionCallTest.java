@@ -1,0 +1,89 @@
+package io.blipdb.testkit.interleaving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A CALL within a client's transaction locks what its statements would, in their order. */
+@Timeout(300)
+class OpenTransactionCallTest {
+    private static final String LOCK_EVENT = "SELECT * FROM event WHERE id = 1 FOR UPDATE NOWAIT";
+    private static final String LOCK_SEAT = "SELECT * FROM seat WHERE id = 1 FOR UPDATE NOWAIT";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection other = cluster.openConnection(0);
+    private final SimulatedConnection caller = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(other, """
+                CREATE DATABASE shop;
+                USE shop;
+                CREATE TABLE event (id INT PRIMARY KEY, name INT, sold INT NOT NULL);
+                CREATE TABLE seat (id INT PRIMARY KEY, buyer INT);
+                INSERT INTO event VALUES (1, 0, 0), (2, 0, 0);
+                INSERT INTO seat VALUES (1, NULL)""");
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE sell() BEGIN
+                  UPDATE seat SET buyer = 1 WHERE id = 1;
+                  UPDATE event SET name = 1 WHERE id = 1;
+                END""");
+        cluster.executeScript(caller, "USE shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "SET autocommit = 0", "BEGIN; UPDATE event SET name = 1 WHERE id = 2"})
+    void transactionThatLocksInTheSameOrderGetsNoDeadlock(String start) {
+        cluster.executeScript(other, "BEGIN; " + LOCK_SEAT);
+        cluster.executeScript(caller, start);
+        CompletableFuture<Response> call = cluster.startStatement(caller, "CALL sell()");
+
+        assertThat(cluster.tryStatement(other, "UPDATE event SET name = 2 WHERE id = 1"))
+                .isZero();
+
+        cluster.executeStatement(other, "COMMIT");
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @Test
+    void statementAfterAFailedOneLeavesNoLock() {
+        cluster.executeScript(other, "BEGIN; " + LOCK_SEAT);
+        cluster.executeScript(
+                caller, "SET innodb_lock_wait_timeout = 1; BEGIN; UPDATE event SET name = 1 WHERE id = 2");
+
+        assertThat(cluster.tryStatement(caller, "CALL sell()")).isEqualTo(1205);
+
+        assertThat(cluster.tryStatement(other, LOCK_EVENT)).isZero();
+    }
+
+    @Test
+    void updateAfterTheIncrementOfAHotCounterClaimsItsRow() {
+        String increment = "UPDATE event SET sold = sold + 1 WHERE id = 1";
+        cluster.executeStatement(
+                other,
+                "CREATE PROCEDURE count_and_sell() BEGIN " + increment
+                        + "; UPDATE seat SET buyer = 1 WHERE id = 1; END");
+        // Conflicts make the counter hot. Their period is virtual time.
+        for (int round = 0; round < 8; round++) {
+            cluster.executeScript(
+                    caller, "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT * FROM event WHERE id = 1");
+            cluster.executeStatement(other, increment);
+            assertThat(cluster.tryStatement(caller, "DELETE FROM event WHERE id = 1"))
+                    .isEqualTo(Response.CONFLICT);
+        }
+
+        cluster.executeScript(caller, "BEGIN; CALL count_and_sell(); ROLLBACK; BEGIN; CALL count_and_sell()");
+
+        assertThat(cluster.getTransactionManager(1).getStatus().counters().get("guarded_deltas"))
+                .isPositive();
+        assertThat(cluster.tryStatement(other, LOCK_SEAT)).isEqualTo(3572);
+    }
+}
