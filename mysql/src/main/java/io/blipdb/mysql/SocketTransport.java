@@ -1,5 +1,6 @@
 package io.blipdb.mysql;
 
+import io.blipdb.sql.session.DelayedRequestGuard;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
@@ -43,6 +44,9 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
 
     /** The latest write through the pipeline, which a direct write must not overtake. */
     private @Nullable ChannelFuture queuedWrite;
+
+    /** A copy of {@link DelayedRequestGuard#isAwaitingInput}, which saves each read the way to the session. */
+    private boolean isGuardAwaitingInput;
 
     SocketTransport(SocketChannel channel, LoopConnections loop) {
         this.channel = channel;
@@ -101,7 +105,9 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
         Session session = connection.getOutput().getSession();
         frequentObjects = session.listFrequentObjects();
         if (packets.getSizeBytes() > 0) {
-            session.getDelayedRequestGuard().recordResponse(connection.getBufferedBytes() > 0);
+            DelayedRequestGuard guard = session.getDelayedRequestGuard();
+            guard.recordResponse(connection.getBufferedBytes() > 0);
+            isGuardAwaitingInput = guard.isAwaitingInput();
         }
         sendPackets(packets);
     }
@@ -150,6 +156,10 @@ final class SocketTransport extends ChannelInboundHandlerAdapter implements Tran
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         frequentObjects.loadObjects();
+        if (isGuardAwaitingInput) {
+            isGuardAwaitingInput = false;
+            connection.getOutput().getSession().getDelayedRequestGuard().recordInput(SendQueue.isEmpty(channel));
+        }
         connection.receiveInput((ByteBuf) message);
     }
 

@@ -1,5 +1,7 @@
 package io.blipdb.mysql;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of a direct connection whose latest response precedes its node's return to the primary component. */
 class DelayedRequestTest extends RawClientFixture {
+    private static final int COM_QUIT = 1;
     private static final int COM_STMT_CLOSE = 0x19;
     private static final int OK_HEADER = 0;
     private static final String INSERT_STATEMENT = "INSERT INTO test.seat VALUES (1)";
@@ -70,6 +73,25 @@ class DelayedRequestTest extends RawClientFixture {
 
         assertOkResponse();
         assertThat(client.readToEnd()).isEmpty();
+        assertThat(root.queryRow("SELECT COUNT(*) FROM seat")).containsExactly(0L);
+    }
+
+    /** The first response exceeds the client's receive buffer, so TCP does not acknowledge all of it, as for a closed socket. */
+    @Test
+    @Timeout(60)
+    void writeThatOvertakesTheAcknowledgementOfAResponseClosesTheConnection() throws Exception {
+        try (var slowClient = new RawClient(server.getPort(), 1024)) {
+            slowClient.logIn();
+            primaryLossCount.incrementAndGet();
+            slowClient.sendBytes(encodeQuery("SELECT REPEAT('x', 12000)"));
+            assertThat(slowClient.readPayload()).as("column count").containsExactly(1);
+
+            slowClient.sendBytes(Bytes.concat(encodeQuery(INSERT_STATEMENT), RawClient.encodePacket(new byte[] {COM_QUIT})));
+            while (!root.queryRow("SELECT COUNT(*) FROM information_schema.processlist WHERE user = 'guest'").equals(List.of(1L))) {
+                Thread.sleep(5);
+            }
+        }
+
         assertThat(root.queryRow("SELECT COUNT(*) FROM seat")).containsExactly(0L);
     }
 

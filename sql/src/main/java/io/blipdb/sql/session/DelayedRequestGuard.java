@@ -6,7 +6,8 @@ import io.blipdb.replication.TransactionManager;
 /**
  * Refuses the writes of a direct connection's request that may precede its node's return to the primary component. TCP
  * retransmits the request of a closed socket, whose client may have concluded after the eviction that it had no effect.
- * A request is current only if the previous response left in the same period of the node as a primary.
+ * A request is current only if the previous response left in the same period of the node as a primary, and reached an open
+ * socket before the request was sent.
  */
 public final class DelayedRequestGuard {
     private static final long NOT_PRIMARY = -1;
@@ -21,6 +22,9 @@ public final class DelayedRequestGuard {
     /** Whether requests were queued behind one that may be delayed. No response then proves a later one current. */
     private boolean isPipelining;
 
+    /** Whether the latest response has ended a delay, and no input has followed it. */
+    private boolean isAwaitingInput;
+
     DelayedRequestGuard(TransactionManager transactionManager, Client client) {
         this.transactionManager = transactionManager;
         this.client = client;
@@ -28,9 +32,25 @@ public final class DelayedRequestGuard {
 
     /** A direct connection calls it for each response. {@code hasQueuedInput} tells whether another request has arrived. */
     public void recordResponse(boolean hasQueuedInput) {
-        isPipelining |= hasQueuedInput && mayBeDelayed();
+        boolean isDelayed = mayBeDelayed();
+        isPipelining |= hasQueuedInput && isDelayed;
         if (!isPipelining) {
+            isAwaitingInput = isDelayed;
             responseEpoch = getPrimaryEpoch();
+        }
+    }
+
+    /** Returns whether the connection has to call {@link #recordInput} before it processes its next input. */
+    public boolean isAwaitingInput() {
+        return isAwaitingInput;
+    }
+
+    /** TCP retransmits one segment first, so a pipelined request can arrive after the response to the previous one has left. */
+    public void recordInput(boolean isResponseAcknowledged) {
+        isAwaitingInput = false;
+        if (!isResponseAcknowledged) {
+            isPipelining = true;
+            responseEpoch = NOT_PRIMARY;
         }
     }
 
