@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import java.io.UncheckedIOException;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -10,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -33,7 +33,8 @@ final class SendQueue {
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment sizeBytes = arena.allocate(JAVA_INT);
-            return IOCTL.call(nativeChannel.fd().intValue(), SIOCOUTQ, sizeBytes) == 0 && sizeBytes.get(JAVA_INT, 0) == 0;
+            return IOCTL.call(nativeChannel.fd().intValue(), SIOCOUTQ, sizeBytes) == 0
+                    && sizeBytes.get(JAVA_INT, 0) == 0;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -1,6 +1,5 @@
 package io.blipdb.mysql;
 
-import io.blipdb.sql.session.DelayedRequestGuard;
 import static java.util.Objects.requireNonNull;
 
 import io.blipdb.mysql.packet.PacketWriter;
@@ -8,6 +7,7 @@ import io.blipdb.router.net.DirectSocketWriter;
 import io.blipdb.router.net.SqlSockets;
 import io.blipdb.router.protocol.ChannelHandshake;
 import io.blipdb.router.protocol.FrameHandler;
+import io.blipdb.sql.session.DelayedRequestGuard;
 import io.blipdb.sql.session.FrequentObjects;
 import io.blipdb.sql.session.Session;
 import io.netty.buffer.ByteBuf;

@@ -1,7 +1,5 @@
 package io.blipdb.mysql;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -9,9 +7,11 @@ import com.google.common.reflect.Reflection;
 import io.blipdb.replication.TransactionManager;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,8 +86,10 @@ class DelayedRequestTest extends RawClientFixture {
             slowClient.sendBytes(encodeQuery("SELECT REPEAT('x', 12000)"));
             assertThat(slowClient.readPayload()).as("column count").containsExactly(1);
 
-            slowClient.sendBytes(Bytes.concat(encodeQuery(INSERT_STATEMENT), RawClient.encodePacket(new byte[] {COM_QUIT})));
-            while (!root.queryRow("SELECT COUNT(*) FROM information_schema.processlist WHERE user = 'guest'").equals(List.of(1L))) {
+            slowClient.sendBytes(
+                    Bytes.concat(encodeQuery(INSERT_STATEMENT), RawClient.encodePacket(new byte[] {COM_QUIT})));
+            while (!root.queryRow("SELECT COUNT(*) FROM information_schema.processlist WHERE user = 'guest'")
+                    .equals(List.of(1L))) {
                 Thread.sleep(5);
             }
         }

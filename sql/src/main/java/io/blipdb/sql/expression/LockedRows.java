@@ -7,8 +7,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that one execution of a statement has locked with SKIP LOCKED, as 64-bit hashes of their keys. The replay of a
- * move holds the locks of all its statements from the start, so only these tell which rows each statement may choose.
+ * The rows that one execution of a statement has locked with SKIP LOCKED, as 64-bit hashes of their keys. A replay
+ * chooses only among these: it holds the locks of all its statements from the start, and earlier rows may have become free.
  */
 public final class LockedRows {
     private final ByteWriter hashes = new ByteWriter(Long.BYTES);

@@ -321,10 +321,7 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
 
     @Override
     public @Nullable LockedRows findLockedRows() {
-        SessionMigration migration = session.getMigration();
-        return migration.isRouted() && session.getRecorder().findRecord() != null
-                ? getInputs().getLockedRows(migration.isReplaying())
-                : null;
+        return session.getRecorder().findRecord() != null ? getInputs().getLockedRows(isReplay()) : null;
     }
 
     boolean isRepeatable() {

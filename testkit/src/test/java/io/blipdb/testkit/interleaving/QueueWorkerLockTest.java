@@ -69,6 +69,24 @@ class QueueWorkerLockTest {
     }
 
     @Test
+    void replayKeepsTheJobThatSkipLockedHasChosen() {
+        SimulatedConnection first = beginTransaction(0);
+        SimulatedConnection second = beginTransaction(1);
+        cluster.executeStatement(first, LOCKING_READ + " SKIP LOCKED");
+        assertThat(cluster.executeStatement(second, LOCKING_READ + " SKIP LOCKED")
+                        .listKeys())
+                .containsExactly("6");
+        cluster.executeStatement(first, "ROLLBACK");
+        CompletableFuture<Response> change =
+                cluster.submitUntilCatalogChanges(cluster.openConnection(2), 1, "ALTER TABLE d.job ADD KEY (done)");
+
+        assertThat(cluster.tryStatement(second, "DELETE FROM job WHERE id = 6")).isZero();
+        assertThat(cluster.tryStatement(second, "COMMIT")).isZero();
+        assertThat(cluster.waitInRealTime(change::isDone)).isTrue();
+        assertThat(change.join().errorNumber()).isZero();
+    }
+
+    @Test
     void inserterLocksTheFinishedJobOfAWaitingQueueRead() {
         SimulatedConnection holder = beginTransaction(0);
         SimulatedConnection inserter = beginTransaction(2);
