@@ -6,6 +6,7 @@ import io.blipdb.binlog.follower.FollowerRecords.Progress;
 import io.blipdb.binlog.follower.FollowerRecords.StartedDefinition;
 import io.blipdb.binlog.source.QueryEvent;
 import io.blipdb.sql.binlog.ApplierSession;
+import io.blipdb.sql.binlog.DefinitionSettings;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -52,7 +53,8 @@ final class DefinitionApplier {
 
     void executeDefinition(SourceDefinition definition, String gtid, long timestampMillis) {
         QueryEvent query = definition.event();
-        applySettings(query, timestampMillis);
+        DefinitionSettings settings = definition.translateSettings();
+        applySettings(query, settings, timestampMillis);
         if (definition.statement() instanceof SchemaStatement.CreateDatabase create) {
             Collation collation = SourceDefinition.getCollation(
                     "collation_server", query.settings().getServerCollationId());
@@ -80,22 +82,18 @@ final class DefinitionApplier {
         });
     }
 
-    private void applySettings(QueryEvent query, long timestampMillis) {
+    private void applySettings(QueryEvent query, DefinitionSettings settings, long timestampMillis) {
         session.setSourceMariaDb(query.settings().isMariaDb());
         // For CREATE DATABASE, the event names the new database.
         if (session.readCatalog().findDatabase(query.database()) != null) {
             executeSetting("USE " + SqlQuoting.quoteIdentifier(query.database()));
         }
-        if (!query.settings().getTimeZone().isEmpty()) {
-            executeSetting(
-                    "SET time_zone = " + SqlQuoting.quoteString(query.settings().getTimeZone()));
-        }
-        executeSetting("SET foreign_key_checks = %s, timestamp = %d.%06d, sql_mode = '%s'"
+        executeSetting("SET foreign_key_checks = %s, timestamp = %d.%06d"
                 .formatted(
                         query.settings().checksForeignKeys(),
                         timestampMillis / 1000,
-                        query.settings().getMicros(),
-                        String.join(",", query.listSqlModes())));
+                        query.settings().getMicros()));
+        executeSetting(settings.formatSetStatement());
     }
 
     private void executeSetting(String sql) {

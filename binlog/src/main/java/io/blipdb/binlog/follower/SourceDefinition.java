@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import com.google.common.collect.ImmutableMap;
 import io.blipdb.binlog.source.QueryEvent;
 import io.blipdb.binlog.source.QuerySettings;
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.binlog.DefinitionSettings;
+import io.blipdb.sql.binlog.DefinitionSettings.ObjectKind;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.NameResolver;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -55,12 +56,6 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
 
     private static final int MARIADB_UNKNOWN_VIEW_ERROR = 4092;
 
-    /** The bits of MariaDB's modes that give a definition another meaning. */
-    private static final ImmutableMap<String, Integer> UNSUPPORTED_MODE_BITS =
-            ImmutableMap.of("ORACLE", 9, "MAXDB", 12, "EMPTY_STRING_IS_NULL", 32);
-
-    private static final int HIGH_NOT_PRECEDENCE_BIT = 29;
-
     /** Returns null for a statement that changes neither rows nor definitions. */
     static @Nullable SourceDefinition translateEvent(QueryEvent event) {
         if (event.errorNumber() != 0 && !hasFailedForSomeNames(event)) {
@@ -92,12 +87,6 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                         || statement instanceof SessionStatement.DropEvent)
                 || (statement instanceof SchemaStatement.CreateTable create && create.query() != null)) {
             throw createFormatError();
-        }
-        if (statement instanceof SchemaStatement.CreateTable
-                || statement instanceof SchemaStatement.AlterTable
-                || statement instanceof SchemaStatement.CreateView
-                || statement instanceof SchemaStatement.DefineProgram) {
-            requireSupportedModes(event.settings());
         }
         return new SourceDefinition(event, sql, statement);
     }
@@ -161,6 +150,24 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                 : new SourceDefinition(event, text.toString(), new SchemaStatement.RenameTable(appliedRenames));
     }
 
+    /** Throws error 1235 if the cluster lacks a setting on which the statement's object depends. */
+    DefinitionSettings translateSettings() {
+        QuerySettings settings = event.settings();
+        ObjectKind kind = ObjectKind.ofStatement(statement);
+        // The translation has spelled out the literals of a table, and has refused text that it cannot decode.
+        CharacterSet clientCharacterSet = Collation.findById(settings.getClientCollationId())
+                .filter(_ -> kind.keepsCollation())
+                .orElse(Collation.DEFAULT)
+                .getCharacterSet();
+        return new DefinitionSettings(
+                DefinitionSettings.translateSqlMode(settings.getSqlMode(), kind),
+                clientCharacterSet,
+                kind.keepsCollation()
+                        ? getCollation("collation_connection", settings.getConnectionCollationId())
+                        : Collation.DEFAULT,
+                Strings.emptyToNull(settings.getTimeZone()));
+    }
+
     boolean replacesDatabase() {
         return createDialect(event).replacesDatabase(event.text());
     }
@@ -191,31 +198,16 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                         : getCollation("character_set_client", settings.getClientCollationId())
                                 .getCharacterSet(),
                 isAscii
-                        ? CharacterSet.ASCII
-                        : getCollation("collation_connection", settings.getConnectionCollationId())
-                                .getCharacterSet(),
+                        ? Collation.findById(settings.getConnectionCollationId())
+                                .orElse(Collation.DEFAULT)
+                        : getCollation("collation_connection", settings.getConnectionCollationId()),
                 utf8mb4Collation == Collation.DEFAULT ? null : utf8mb4Collation.getName(),
                 settings.hasExplicitTimestampDefaults(),
                 invoker == null ? null : SqlQuoting.quoteAccount(invoker),
                 false);
     }
 
-    private static void requireSupportedModes(QuerySettings settings) {
-        UNSUPPORTED_MODE_BITS.forEach((name, bit) -> {
-            if (settings.isMariaDb()) {
-                rejectMode(settings, name, bit);
-            }
-        });
-        rejectMode(settings, "HIGH_NOT_PRECEDENCE", HIGH_NOT_PRECEDENCE_BIT);
-    }
-
-    private static void rejectMode(QuerySettings settings, String name, int bit) {
-        if ((settings.getSqlModeBits() & (1L << bit)) != 0) {
-            throw SqlException.unsupported("a definition under sql_mode " + name);
-        }
-    }
-
     static ParserOptions getParserOptions(QueryEvent event) {
-        return ParserOptions.ofModes(event.listSqlModes()::contains);
+        return ParserOptions.ofSqlMode(event.settings().getSqlMode());
     }
 }

@@ -52,8 +52,8 @@ public final class QuerySettings {
         return (options & NO_FOREIGN_KEY_CHECKS_OPTION) == 0;
     }
 
-    public long getSqlModeBits() {
-        return sqlModeBits;
+    public String getSqlMode() {
+        return SqlModeBits.decodeSqlMode(sqlModeBits, isMariaDb);
     }
 
     /** Returns whether {@code auto_increment_increment} and {@code auto_increment_offset} were 1. */

@@ -1,7 +1,10 @@
 package io.blipdb.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import io.blipdb.sql.type.Collation;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,24 @@ public record LoggedStatement(
         Collation serverCollation,
         @Nullable Boolean hasRows,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDatabase) {
+    /** Every node must write the same bytes for a record of cluster version 5 or earlier, whose events have only these. */
+    private static final ImmutableSet<String> VERSION_5_MODES = ImmutableSet.of(
+            "REAL_AS_FLOAT",
+            "PIPES_AS_CONCAT",
+            "ANSI_QUOTES",
+            "NO_UNSIGNED_SUBTRACTION",
+            "NO_AUTO_VALUE_ON_ZERO",
+            "NO_BACKSLASH_ESCAPES",
+            "STRICT_TRANS_TABLES",
+            "STRICT_ALL_TABLES");
+
+    public String getReplicaSqlMode() {
+        return Splitter.on(',')
+                .splitToStream(sqlMode)
+                .filter(VERSION_5_MODES::contains)
+                .collect(Collectors.joining(","));
+    }
+
     public LoggedStatement withRows() {
         return new LoggedStatement(
                 text,

@@ -257,7 +257,7 @@ record DefinitionContext(
             byte[] bytes = SqlText.encode(text.get());
             if (logsForMariaDb(editor)) {
                 bytes = SqlText.encode(SourceDialect.ofOwnStatements(
-                                ParserOptions.ofSqlMode(sqlMode), Dialect.MARIADB_NO_PAD_COLLATION)
+                                ParserOptions.ofSqlMode(sqlMode), Collation.DEFAULT, Dialect.MARIADB_NO_PAD_COLLATION)
                         .translateStatement(bytes));
             }
             editor.setLoggedStatement(new LoggedStatement(

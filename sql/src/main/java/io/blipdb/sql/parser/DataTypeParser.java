@@ -28,7 +28,19 @@ final class DataTypeParser {
                 || (type.scale() != null && type.name() != Name.DECIMAL)) {
             throw tokens.createError("expected a target type of CAST");
         }
-        return type;
+        return type.characterSet() == null ? type : parseCollation(tokens, type);
+    }
+
+    /** Parses the type of a variable or of a column of JSON_TABLE, with its collation. */
+    static DataType parseDeclaredType(TokenCursor tokens) {
+        return tokens.parseTracked(
+                        _ -> new EncodingTranslator.DeclaredType(parseCollation(tokens, parseColumnType(tokens))))
+                .type();
+    }
+
+    private static DataType parseCollation(TokenCursor tokens, DataType type) {
+        String collation = NameParser.parseOptionalCollation(tokens);
+        return collation == null ? type : type.withCollation(collation);
     }
 
     static DataType parseColumnType(TokenCursor tokens) {

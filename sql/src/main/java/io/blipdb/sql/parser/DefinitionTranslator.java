@@ -16,49 +16,59 @@ import io.blipdb.sql.parser.tree.StoredExpression;
 import io.blipdb.sql.parser.tree.TableElement.CheckDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ColumnDefinition;
 import io.blipdb.sql.parser.tree.TableElement.ForeignKeyDefinition;
-import io.blipdb.sql.type.CharacterSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of {@link SourceDialect#translateStatement} that spells out what the source implies in a definition. */
 final class DefinitionTranslator {
-    private record Edit(int start, int end, String text) {}
+    static final String MARIADB_JSON_TYPE = "LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin";
 
     private final String sql;
     private final SourceDialect dialect;
     private final Statement statement;
     private final IdentityHashMap<Object, TextRange> ranges;
-    private final List<Edit> edits = new ArrayList<>();
+    private final TextEdits edits = new TextEdits();
 
     DefinitionTranslator(String sql, SourceDialect dialect) {
         this.sql = sql;
         this.dialect = dialect;
-        TokenCursor tokens = openCursor();
+        TokenCursor tokens = dialect.openCursor(sql, 0);
         ranges = tokens.trackRanges();
         statement = StatementParser.parseStatement(tokens);
     }
 
     String translateDefinitions() {
-        if (!(statement instanceof SchemaStatement)
-                || statement instanceof SchemaStatement.CreateView
-                || statement instanceof SchemaStatement.DefineProgram) {
-            return sql;
+        if (statement instanceof SchemaStatement.DefineProgram) {
+            ranges.forEach((node, range) -> {
+                if (node instanceof SchemaStatement embedded) {
+                    translateDefinition(embedded, range);
+                }
+            });
+        } else if (statement instanceof SchemaStatement definition) {
+            translateDefinition(definition, new TextRange(0, sql.length()));
         }
+        return edits.applyTo(sql);
+    }
+
+    private void translateDefinition(SchemaStatement definition, TextRange range) {
+        if (definition instanceof SchemaStatement.CreateView) {
+            return;
+        }
+        TokenCursor tokens = dialect.openCursor(sql, range.start());
         List<Integer> characterSetEnds = new ArrayList<>();
         boolean hasCollationOption = false;
         int depth = 0;
-        for (TokenCursor tokens = openCursor(); !tokens.isAt(TokenType.END); ) {
+        while (!tokens.isAt(TokenType.END) && tokens.peek().start() < range.end() && !tokens.isAt("SELECT")) {
             ParsedColumn column = findNode(
                     ParsedColumn.class, tokens.peek().start(), tokens.peek().end());
             if (column != null) {
-                translateColumn(column, tokens, depth > 0);
+                translateColumn(definition, column, tokens, depth > 0);
             } else if (depth == 0 && NameParser.acceptCharacterSetKeyword(tokens)) {
                 tokens.accept("=");
                 Token name = tokens.peek();
-                if (needsCollation(name.type() == TokenType.STRING ? name.getString() : name.name())) {
+                if (dialect.needsCollation(name.type() == TokenType.STRING ? name.getString() : name.name())) {
                     characterSetEnds.add(name.end());
                 }
             } else {
@@ -69,11 +79,11 @@ final class DefinitionTranslator {
         if (!hasCollationOption) {
             characterSetEnds.forEach(this::insertCollation);
         }
-        return applyEdits();
     }
 
     /** Consumes the column. {@code isInList} is false for an action of ALTER TABLE without parentheses. */
-    private void translateColumn(ParsedColumn parsed, TokenCursor tokens, boolean isInList) {
+    private void translateColumn(
+            SchemaStatement definition, ParsedColumn parsed, TokenCursor tokens, boolean isInList) {
         ColumnDefinition column = parsed.column();
         DataType type = column.type();
         int end = getRange(parsed).end();
@@ -90,7 +100,7 @@ final class DefinitionTranslator {
                 tokens.advance();
             }
         }
-        if (type.collation() == null && !type.binaryCollation() && needsCollation(type.characterSet())) {
+        if (dialect.needsCollation(type)) {
             insertCollation(typeEnd);
         }
         if (type.name() == DataType.Name.TIMESTAMP && !dialect.hasExplicitTimestampDefaults()) {
@@ -98,7 +108,7 @@ final class DefinitionTranslator {
         }
         ForeignKeyDefinition reference = findNode(ForeignKeyDefinition.class, nameEnd, end);
         if (reference != null) {
-            edits.add(new Edit(getRange(reference).start(), getRange(reference).end(), ""));
+            edits.replaceText(getRange(reference).start(), getRange(reference).end(), "");
         }
         if (!dialect.isMariaDb()) {
             return;
@@ -108,9 +118,9 @@ final class DefinitionTranslator {
         translateCurrentTime(column.onUpdate(), type);
         String quotedName = SqlText.quoteIdentifier(column.name());
         if (type.name() == DataType.Name.JSON) {
-            edits.add(new Edit(nameEnd, typeEnd, " LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin "));
+            edits.replaceText(nameEnd, typeEnd, " " + MARIADB_JSON_TYPE + " ");
             if (parsed.constraints().stream().noneMatch(CheckDefinition.class::isInstance)) {
-                insertText(end, " " + formatJsonCheck(column.name()));
+                edits.insertText(end, " " + formatJsonCheck(column.name()));
             }
         }
         if (reference != null) {
@@ -118,7 +128,7 @@ final class DefinitionTranslator {
             TextRange range = getRange(reference);
             constraints.add("FOREIGN KEY (%s) %s".formatted(quotedName, sql.substring(range.start(), range.end())));
         }
-        constraints.forEach(constraint -> addConstraint(constraint, tokens, isInList));
+        constraints.forEach(constraint -> addConstraint(definition, constraint, tokens, isInList));
     }
 
     /** Consumes the check of a column. One that uses another column is moved to {@code constraints}, those of the table. */
@@ -131,7 +141,7 @@ final class DefinitionTranslator {
                 condition,
                 node -> node instanceof ExpressionNode.ColumnReference column
                         && !column.name().equalsIgnoreCase(columnName))) {
-            edits.add(new Edit(start, end, ""));
+            edits.replaceText(start, end, "");
             constraints.add("CONSTRAINT %s %s"
                     .formatted(
                             SqlText.quoteIdentifier(SourceDialect.COLUMN_CHECK_PREFIX + columnName),
@@ -139,7 +149,7 @@ final class DefinitionTranslator {
         } else if (condition instanceof ExpressionNode.FunctionCall call
                 && call.name().equalsIgnoreCase("json_valid")
                 && call.arguments().getFirst() instanceof ExpressionNode.ColumnReference) {
-            edits.add(new Edit(start, end, formatJsonCheck(columnName)));
+            edits.replaceText(start, end, formatJsonCheck(columnName));
         }
     }
 
@@ -158,7 +168,7 @@ final class DefinitionTranslator {
                     + " without NULL or DEFAULT under explicit_defaults_for_timestamp = OFF");
         }
         if (column.nullable() == null) {
-            insertText(typeEnd, " NOT NULL");
+            edits.insertText(typeEnd, " NOT NULL");
         }
     }
 
@@ -169,8 +179,8 @@ final class DefinitionTranslator {
                 && !column.expressionDefault()
                 && !value.expression().equals(ExpressionNode.Literal.NULL)
                 && column.type().name().name().matches(".*(TEXT|BLOB|JSON)")) {
-            insertText(getRange(value).start(), "(");
-            insertText(getRange(value).end(), ")");
+            edits.insertText(getRange(value).start(), "(");
+            edits.insertText(getRange(value).end(), ")");
         }
     }
 
@@ -187,18 +197,18 @@ final class DefinitionTranslator {
                 : 0;
         long columnPrecision = requireNonNullElse(type.length(), 0L);
         if (precision != columnPrecision) {
-            edits.add(new Edit(
+            edits.replaceText(
                     getRange(value).start(),
                     getRange(value).end(),
                     precision == 0 || precision > columnPrecision
                             ? "CURRENT_TIMESTAMP(" + columnPrecision + ")"
-                            : "(NOW(" + precision + "))"));
+                            : "(NOW(" + precision + "))");
         }
     }
 
     /** Adds a constraint of the table after the column at whose end {@code tokens} are. */
-    private void addConstraint(String constraint, TokenCursor tokens, boolean isInList) {
-        if (statement instanceof SchemaStatement.AlterTable alter
+    private void addConstraint(SchemaStatement definition, String constraint, TokenCursor tokens, boolean isInList) {
+        if (definition instanceof SchemaStatement.AlterTable alter
                 && alter.actions().stream().anyMatch(AlterAction.Conditional.class::isInstance)) {
             throw SqlException.unsupported(
                     "a check of other columns or the REFERENCES of a column together with IF EXISTS or IF NOT EXISTS");
@@ -208,31 +218,11 @@ final class DefinitionTranslator {
         } else {
             tokens.accept("FIRST");
         }
-        insertText(tokens.peek().start(), ", " + (isInList ? "" : "ADD ") + constraint + " ");
-    }
-
-    private boolean needsCollation(@Nullable String characterSetName) {
-        return CharacterSet.UTF8MB4.getName().equalsIgnoreCase(characterSetName) && dialect.utf8mb4Collation() != null;
+        edits.insertText(tokens.peek().start(), ", " + (isInList ? "" : "ADD ") + constraint + " ");
     }
 
     private void insertCollation(int offset) {
-        insertText(offset, " COLLATE " + dialect.utf8mb4Collation() + " ");
-    }
-
-    private void insertText(int offset, String text) {
-        edits.add(new Edit(offset, offset, text));
-    }
-
-    /** Insertions at one offset keep their order. */
-    private String applyEdits() {
-        edits.sort(Comparator.comparingInt(Edit::start).thenComparingInt(Edit::end));
-        var text = new StringBuilder();
-        int previousEnd = 0;
-        for (Edit edit : edits) {
-            text.append(sql, previousEnd, edit.start()).append(edit.text());
-            previousEnd = edit.end();
-        }
-        return text.append(sql, previousEnd, sql.length()).toString();
+        edits.insertText(offset, " COLLATE " + dialect.utf8mb4Collation() + " ");
     }
 
     /** Returns the node of {@code type} that starts in {@code [start, end)}. */
@@ -248,9 +238,5 @@ final class DefinitionTranslator {
 
     private TextRange getRange(Object node) {
         return requireNonNull(ranges.get(node));
-    }
-
-    private TokenCursor openCursor() {
-        return new TokenCursor(new TokenReader(sql, 0, dialect.options(), new int[0], true));
     }
 }

@@ -64,8 +64,8 @@ final class FunctionParser {
 
     private static ExpressionNode parseArguments(TokenCursor tokens, String name) {
         return switch (name) {
-            case "CAST" -> parseCast(tokens);
-            case "CONVERT" -> parseConvert(tokens);
+            case "CAST" -> tokens.parseTracked(FunctionParser::parseCast);
+            case "CONVERT" -> tokens.parseTracked(FunctionParser::parseConvert);
             case "CHAR" -> parseChar(tokens);
             case "TRIM" -> parseTrim(tokens);
             case "SUBSTRING", "SUBSTR", "MID" -> parseSubstring(tokens);
@@ -175,7 +175,7 @@ final class FunctionParser {
                     "AT TIME ZONE", List.of(operand, Literal.ofString(LiteralParser.parseString(tokens))));
         }
         tokens.expect("AS");
-        DataType type = DataTypeParser.parseCastType(tokens);
+        DataType type = tokens.parseTracked(DataTypeParser::parseCastType);
         tokens.rejectUnsupported("CAST ... ", "ARRAY");
         return new Cast(operand, type);
     }
@@ -183,26 +183,31 @@ final class FunctionParser {
     private static Cast parseConvert(TokenCursor tokens) {
         ExpressionNode operand = ExpressionParser.parseExpression(tokens);
         return tokens.accept(",")
-                ? new Cast(operand, DataTypeParser.parseCastType(tokens))
+                ? new Cast(operand, tokens.parseTracked(DataTypeParser::parseCastType))
                 : parseUsing(tokens, operand);
     }
 
     private static ExpressionNode parseChar(TokenCursor tokens) {
+        int start = tokens.peek().start();
         ExpressionNode call = new FunctionCall("CHAR", tokens.parseList(ExpressionParser::parseExpression));
         if (tokens.isAt("USING") && WIDE_CHARACTER_SETS.contains(tokens.peek(1).keyword())) {
             tokens.advance();
             return new FunctionCall("CHAR USING " + tokens.advance().keyword(), List.of(call));
         }
-        return tokens.isAt("USING") ? parseUsing(tokens, call) : call;
+        if (!tokens.isAt("USING")) {
+            return call;
+        }
+        Cast cast = tokens.recordRange(parseUsing(tokens, call), start);
+        return tokens.recordRange(new EncodingTranslator.CharArguments(cast), start)
+                .cast();
     }
 
     private static Cast parseUsing(TokenCursor tokens, ExpressionNode operand) {
+        int start = tokens.peek().start();
         tokens.expect("USING");
         String characterSet = NameParser.parseEncodingName(tokens);
-        return new Cast(
-                operand,
-                new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of()),
-                true);
+        var type = new DataType(DataType.Name.CHAR, null, null, false, false, characterSet, null, false, List.of());
+        return new Cast(operand, tokens.recordRange(type, start), true);
     }
 
     private static FunctionCall parseTrim(TokenCursor tokens) {

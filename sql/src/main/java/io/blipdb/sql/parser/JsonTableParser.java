@@ -55,8 +55,7 @@ final class JsonTableParser {
                     JsonColumn.SQL_NULL,
                     List.of());
         }
-        DataType type = DataTypeParser.parseColumnType(tokens);
-        String collation = NameParser.parseOptionalCollation(tokens);
+        DataType type = DataTypeParser.parseDeclaredType(tokens);
         JsonColumnKind kind = tokens.accept("EXISTS") ? JsonColumnKind.EXISTS : JsonColumnKind.VALUE;
         tokens.expect("PATH");
         String path = parseText(tokens);
@@ -73,7 +72,7 @@ final class JsonTableParser {
         return new JsonColumn(
                 name,
                 kind,
-                collation == null ? type : type.withCollation(collation),
+                type,
                 path,
                 defaultsByEvent.getOrDefault("EMPTY", JsonColumn.SQL_NULL),
                 defaultsByEvent.getOrDefault("ERROR", JsonColumn.SQL_NULL),

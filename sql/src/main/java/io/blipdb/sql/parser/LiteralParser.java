@@ -20,7 +20,9 @@ final class LiteralParser {
         Token token = tokens.peek();
         if (token.type() == TokenType.STRING) {
             Literal literal = parseAdjacentStrings(tokens);
-            return literal.kind() == LiteralKind.STRING ? literal : new IntroducedLiteral("binary", literal);
+            return literal.kind() == LiteralKind.STRING
+                    ? tokens.recordRange(literal, token.start())
+                    : new IntroducedLiteral("binary", literal);
         }
         if (tokens.isAt("?")) {
             return tokens.parseParameter();
@@ -83,14 +85,14 @@ final class LiteralParser {
     }
 
     private static ExpressionNode parseIntroduced(TokenCursor tokens, String characterSet) {
-        tokens.advance();
+        int start = tokens.advance().start();
         boolean lifted = tokens.isAt("?") && tokens.peek().literal() != null;
         if (lifted) {
             return tokens.parseParameter();
         }
-        return new IntroducedLiteral(
-                characterSet,
-                isAtDigitString(tokens) ? requireNonNull(tokens.advance().literal()) : parseAdjacentStrings(tokens));
+        Literal literal =
+                isAtDigitString(tokens) ? requireNonNull(tokens.advance().literal()) : parseAdjacentStrings(tokens);
+        return tokens.recordRange(new IntroducedLiteral(characterSet, literal), start);
     }
 
     private static boolean isAtDigitString(TokenCursor tokens) {

@@ -55,9 +55,7 @@ final class ProgramGrammar implements SqlGrammar<EmbeddedStatement> {
         if (tokens.isAt(1, "OF") || tokens.isAt("ROW")) {
             throw SqlException.unsupported("MariaDB's TYPE OF and ROW variables");
         }
-        DataType type = DataTypeParser.parseColumnType(tokens);
-        String collation = NameParser.parseOptionalCollation(tokens);
-        return collation == null ? type : type.withCollation(collation);
+        return DataTypeParser.parseDeclaredType(tokens);
     }
 
     /** Consumes the parameter list with its parentheses. */
@@ -106,7 +104,7 @@ final class ProgramGrammar implements SqlGrammar<EmbeddedStatement> {
         if (tokens.isAt("SET") && isAtAssignments()) {
             return parseAssignments();
         }
-        Statement syntax = StatementParser.parseStatement(tokens);
+        Statement syntax = tokens.parseTracked(StatementParser::parseStatement);
         return List.of(
                 tokens.getIntoVariables().isEmpty() || !(syntax instanceof Query query)
                         ? addStatement(syntax)

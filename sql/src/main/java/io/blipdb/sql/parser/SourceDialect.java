@@ -1,6 +1,8 @@
 package io.blipdb.sql.parser;
 
+import io.blipdb.sql.parser.tree.DataType;
 import io.blipdb.sql.type.CharacterSet;
+import io.blipdb.sql.type.Collation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ public record SourceDialect(
         boolean isMariaDb,
         ParserOptions options,
         CharacterSet clientCharacterSet,
-        CharacterSet connectionCharacterSet,
+        Collation connectionCollation,
         @Nullable String utf8mb4Collation,
         boolean hasExplicitTimestampDefaults,
         @Nullable String quotedInvoker,
@@ -28,14 +30,17 @@ public record SourceDialect(
     }
 
     /** Returns BlipDB's own dialect, for a MariaDB that calls BlipDB's default collation {@code collationName}. */
-    public static SourceDialect ofOwnStatements(ParserOptions options, String collationName) {
+    public static SourceDialect ofOwnStatements(
+            ParserOptions options, Collation connectionCollation, String collationName) {
         return new SourceDialect(
-                false, options, CharacterSet.UTF8MB4, CharacterSet.UTF8MB4, collationName, true, null, true);
+                false, options, CharacterSet.UTF8MB4, connectionCollation, collationName, true, null, true);
     }
 
     /** Returns a statement that spells out what {@code text} meant on that server, or throws. */
     public String translateStatement(byte[] text) {
-        return new DefinitionTranslator(createTokenTranslator(text).translateTokens(), this).translateDefinitions();
+        String sql = createTokenTranslator(text).translateTokens();
+        return new EncodingTranslator(new DefinitionTranslator(sql, this).translateDefinitions(), this)
+                .translateEncodings();
     }
 
     /** Returns whether {@code text} is ALTER or RENAME TABLE IF EXISTS. Its translation lacks that condition. */
@@ -51,6 +56,38 @@ public record SourceDialect(
     /** Returns whether {@code text} is ALTER IGNORE TABLE. Its translation lacks IGNORE. */
     public boolean isAlterIgnore(byte[] text) {
         return createTokenTranslator(text).isAlterIgnore();
+    }
+
+    /** Returns whether {@code characterSetName} alone implies another collation for the reader of the result. */
+    boolean needsCollation(@Nullable String characterSetName) {
+        return CharacterSet.UTF8MB4.getName().equalsIgnoreCase(characterSetName) && utf8mb4Collation != null;
+    }
+
+    boolean needsCollation(DataType type) {
+        return type.collation() == null && !type.binaryCollation() && needsCollation(type.characterSet());
+    }
+
+    /** Returns whether the connection has the collation that {@code CHARSET utf8mb4} implies. */
+    boolean hasImpliedConnectionCollation() {
+        return isForMariaDb
+                ? connectionCollation == Collation.DEFAULT
+                : connectionCollation.getName().equals(utf8mb4Collation);
+    }
+
+    byte[] encodeClientText(String text) {
+        return clientCharacterSet == CharacterSet.LATIN1 ? clientCharacterSet.encode(text) : SqlText.encode(text);
+    }
+
+    /** Returns the bytes of a string literal without an introducer. */
+    byte[] encodeLiteral(String value) {
+        CharacterSet connection = connectionCollation.getCharacterSet();
+        return clientCharacterSet == CharacterSet.BINARY || connection == CharacterSet.BINARY
+                ? encodeClientText(value)
+                : connection.encode(value);
+    }
+
+    TokenCursor openCursor(String sql, int offset) {
+        return new TokenCursor(new TokenReader(sql, offset, options, new int[0], true));
     }
 
     private TokenTranslator createTokenTranslator(byte[] text) {

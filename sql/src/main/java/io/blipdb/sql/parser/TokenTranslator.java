@@ -298,22 +298,17 @@ final class TokenTranslator {
     private void translateString(int index) {
         String text = lexemes.get(index).text();
         CharacterSet client = dialect.clientCharacterSet();
-        CharacterSet connection = dialect.connectionCharacterSet();
+        CharacterSet connection = dialect.connectionCollation().getCharacterSet();
         if (index == 0 || CharMatcher.ascii().matchesAllOf(text) || (client.isUnicode() && connection.isUnicode())) {
             return;
         }
         String value =
                 TokenValues.unquote(text, 0, text.length(), !dialect.options().noBackslashEscapes());
-        byte[] clientBytes = client == CharacterSet.LATIN1 ? client.encode(value) : SqlText.encode(value);
         Lexeme previous = lexemes.get(index - 1);
         if (previous.type() == TokenType.WORD && previous.text().startsWith("_")) {
-            replaceText(index, formatHexadecimal(clientBytes));
+            replaceText(index, formatHexadecimal(dialect.encodeClientText(value)));
         } else if (matchesAt(index - 1, "DEFAULT") || matchesAt(index - 2, "DEFAULT", "(")) {
-            boolean isConverted = client != CharacterSet.BINARY && connection != CharacterSet.BINARY;
-            replaceText(
-                    index,
-                    " _" + connection.getName()
-                            + formatHexadecimal(isConverted ? connection.encode(value) : clientBytes));
+            replaceText(index, " _" + connection.getName() + formatHexadecimal(dialect.encodeLiteral(value)));
         }
     }
 
@@ -365,7 +360,7 @@ final class TokenTranslator {
         }
     }
 
-    private static String formatHexadecimal(byte[] bytes) {
+    static String formatHexadecimal(byte[] bytes) {
         return " X'" + HexFormat.of().formatHex(bytes) + "'";
     }
 }

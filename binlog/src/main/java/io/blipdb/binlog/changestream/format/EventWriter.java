@@ -2,7 +2,7 @@ package io.blipdb.binlog.changestream.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.blipdb.binlog.source.QueryEvent;
+import io.blipdb.binlog.source.SqlModeBits;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.type.Collation;
@@ -173,7 +173,7 @@ public final class EventWriter {
         variables.writeInteger(OPTIONS_VARIABLE, 1);
         variables.writeInteger(statement.checksForeignKeys() ? 0 : NO_FOREIGN_KEY_CHECKS_OPTION, 4);
         variables.writeInteger(SQL_MODE_VARIABLE, 1);
-        variables.writeInteger(QueryEvent.encodeSqlMode(statement.sqlMode()), 8);
+        variables.writeInteger(SqlModeBits.encodeSqlMode(statement.getReplicaSqlMode()), 8);
         variables.writeInteger(CHARACTER_SETS_VARIABLE, 1);
         variables.writeInteger(Collation.UTF8MB4_GENERAL_CI.getId(), 2);
         variables.writeInteger(dialect.getCollationId(statement.connectionCollation()), 2);
