@@ -33,9 +33,11 @@ import io.blipdb.sql.session.lock.TableUse;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.session.program.CallResult;
+import io.blipdb.sql.session.program.Frame;
 import io.blipdb.sql.session.record.StatementTrace;
 import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.Diagnostics;
+import io.blipdb.sql.session.state.ProgramScope;
 import io.blipdb.sql.session.state.SessionState;
 import io.blipdb.sql.session.variable.GlobalVariables;
 import io.blipdb.sql.session.variable.StatementSettings;
@@ -511,7 +513,18 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
 
     @Override
     public void setActiveRoles(@Nullable List<AccountName> roles) {
-        session.setActiveRoles(roles);
+        ProgramScope scope = state.findProgramScope();
+        if (scope == null || scope.account() == null) {
+            session.setActiveRoles(roles);
+        } else {
+            // As in MySQL, the roles of a definer last until its program ends.
+            getFrame().setScope(scope.withRoles(roles));
+        }
+    }
+
+    /** Returns the frame of the stored program that the statement belongs to. */
+    Frame getFrame() {
+        return session.getStandaloneFrame();
     }
 
     @Override

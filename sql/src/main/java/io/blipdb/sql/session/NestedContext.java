@@ -60,6 +60,11 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     }
 
     @Override
+    Frame getFrame() {
+        return frame;
+    }
+
+    @Override
     ProgramRunner getPrograms() {
         return runner;
     }

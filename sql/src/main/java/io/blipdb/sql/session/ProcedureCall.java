@@ -50,6 +50,9 @@ final class ProcedureCall extends ForwardingClient {
     /** What the process list shows for a segment. The request may go on with other statements, which can hold passwords. */
     private final RequestText callText;
 
+    /** When the first statement, which the call's digest has recorded, had ended. */
+    private final long takeoverNanos = System.nanoTime();
+
     private final MemoryAccount rowMemory = new MemoryAccount();
 
     /** A segment counts the stack by itself. */
@@ -388,6 +391,7 @@ final class ProcedureCall extends ForwardingClient {
 
     private void answerClient(@Nullable SqlException error, UpdateResult updateResult) {
         session.setCall(null);
+        session.getDigest(request).extendExecution(request.getStartNanos(), takeoverNanos, System.nanoTime());
         session.getAudit().recordResult(request, error, updateResult.affectedRowCount());
         if (error != null) {
             getDelegate().finishWithError(error);

@@ -507,7 +507,7 @@ final class ProgramRunner {
                 program,
                 outputs,
                 variables,
-                ProgramScope.enterProgram(program, caller),
+                ProgramScope.enterProgram(program, caller, state.findProgramScope()),
                 new Interpreter<>(program.getBody().program(), conditions, state.getRowCount()));
     }
 

@@ -22,6 +22,7 @@ import io.blipdb.sql.session.lock.SessionLocks;
 import io.blipdb.sql.session.lock.TableLocks;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PreparedStatement;
+import io.blipdb.sql.session.program.Frame;
 import io.blipdb.sql.session.record.SessionSettings;
 import io.blipdb.sql.session.record.TransactionRecord;
 import io.blipdb.sql.session.state.PlanningSettings;
@@ -36,6 +37,7 @@ import io.blipdb.sql.type.Collation;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -59,8 +61,8 @@ public final class Session implements SessionSummary, AutoCloseable {
             AtomicReferenceFieldUpdater.<Session, @Nullable StatementExecution>newUpdater(
                     Session.class, StatementExecution.class, "execution");
 
-    /** The latest definer that a stored program has run as, with its default roles. */
-    private record DefinerAccount(Account account, long catalogVersion) {}
+    /** The latest definer that a stored program has run as, with {@code roles}, or its default roles if that is null. */
+    private record DefinerAccount(Account account, @Nullable List<AccountName> roles, long catalogVersion) {}
 
     private final long id;
     private final SqlEngine engine;
@@ -340,6 +342,14 @@ public final class Session implements SessionSummary, AutoCloseable {
         return isMultiStatementsAllowed;
     }
 
+    /** Returns the frame of the procedure whose standalone statement is running. */
+    Frame getStandaloneFrame() {
+        return requireNonNull(requireNonNull(execution).getRequest().findCallStep())
+                .position()
+                .stack()
+                .getTop();
+    }
+
     String getStatementText() {
         return requireNonNull(execution).getRequest().getText();
     }
@@ -546,14 +556,22 @@ public final class Session implements SessionSummary, AutoCloseable {
         if (definer == null) {
             return getOwnAccount(catalog);
         }
+        ProgramScope scope = state.findProgramScope();
+        List<AccountName> roles = scope != null && definer.equals(scope.account()) ? scope.roles() : null;
         if (definerAccount == null
                 || definerAccount.catalogVersion() != catalog.getVersion()
-                || !definerAccount.account().name().equals(definer)) {
+                || !definerAccount.account().name().equals(definer)
+                || !Objects.equals(definerAccount.roles(), roles)) {
             Account stored = requireNonNullElse(
                     catalog.getAccounts().findAccount(definer),
                     new Account(new AccountIdentity(definer, Account.NO_ID), Credential.NO_PASSWORD, true));
             definerAccount = new DefinerAccount(
-                    catalog.getAccounts().activateRoles(stored, RoleGrant::activeByDefault), catalog.getVersion());
+                    catalog.getAccounts()
+                            .activateRoles(
+                                    stored,
+                                    grant -> roles == null ? grant.activeByDefault() : roles.contains(grant.role())),
+                    roles,
+                    catalog.getVersion());
         }
         return definerAccount.account();
     }
@@ -722,7 +740,11 @@ public final class Session implements SessionSummary, AutoCloseable {
                 SlowQueryLog.recordStatement(
                         this, request.getRequestText(), request.getOffset(), request.findPlan(), elapsedNanos);
             }
-            getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
+            CallStep step = request.findCallStep();
+            // A call has been counted at its first statement, and adds the rest of its time when it ends.
+            if (call == null || (step != null && !step.isSegment())) {
+                getDigest(request).recordExecution(request.getStartNanos(), idleSinceNanos);
+            }
         }
         if (isClosed) {
             close();

@@ -54,6 +54,18 @@ class ActivityTablesTest {
     }
 
     @Test
+    void callOfSeveralStatementsCountsOnceWithAllOfItsTime() {
+        connection.execute(
+                "CREATE PROCEDURE hold() BEGIN START TRANSACTION; SAVEPOINT first; DO SLEEP(0.05); SAVEPOINT second; COMMIT; END");
+
+        connection.execute("CALL hold(); CALL hold()");
+
+        assertThat(connection.queryRow("SELECT COUNT_STAR, AVG_TIMER_WAIT >= 5e10, MAX_TIMER_WAIT >= 5e10 FROM "
+                        + DIGESTS + " WHERE DIGEST_TEXT LIKE 'CALL%'"))
+                .isEqualTo("2|1|1");
+    }
+
+    @Test
     void timersAreInPicoseconds() {
         connection.execute("DO SLEEP(0.05)");
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares account, role and routine statements with a real MySQL 8.4, as sent by a client and within stored programs. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -79,6 +80,8 @@ class AccessComparisonTest {
                 "REVOKE reader FROM clerk",
                 "SET DEFAULT ROLE reader TO clerk",
                 "SET DEFAULT ROLE reader TO manager",
+                "SET ROLE reader",
+                "SET ROLE ALL",
                 "SHOW GRANTS FOR other");
         return statements.stream()
                 .flatMap(
@@ -188,8 +191,35 @@ class AccessComparisonTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET ROLE reader; SELECT CURRENT_ROLE(), COUNT(*) FROM payroll.salary",
+                "SET ROLE reader; CALL count_salaries()",
+                "SET ROLE reader; SET ROLE NONE; SELECT * FROM payroll.salary",
+                "CALL activate_role(); SELECT * FROM payroll.salary"
+            })
+    void roleOfADefinerLastsUntilItsProcedureEnds(String body) throws SQLException {
+        servers.assertSameResult("mysql", DRIVER_OPTIONS, connector -> {
+            ClientSession root = createAccounts(connector);
+            root.executeScript("""
+                    CREATE DATABASE IF NOT EXISTS payroll; CREATE TABLE IF NOT EXISTS payroll.salary (amount INT);
+                    GRANT SELECT ON payroll.* TO reader; CREATE DEFINER = admin PROCEDURE activate_role() SET ROLE reader;
+                    CREATE PROCEDURE count_salaries() SQL SECURITY INVOKER SELECT COUNT(*) FROM payroll.salary; DO 0""");
+            root.executeStatement("CREATE DEFINER = manager PROCEDURE report() BEGIN " + body + "; END");
+            ClientSession clerk = openSession(connector, "clerk");
+            return mergeDenials(
+                    clerk.executeScript("CALL report()") + clerk.executeScript("SELECT * FROM payroll.salary"));
+        });
+    }
+
     static Stream<Arguments> listPrivilegeCases() {
         return Stream.of(
+                Arguments.of("DO 0", "EXPLAIN INSERT INTO app.seat VALUES (2, 2)"),
+                Arguments.of("DO 0", "EXPLAIN INSERT INTO secret.missing VALUES (2, 2)"),
+                Arguments.of("GRANT SELECT ON seat TO other", "EXPLAIN INSERT INTO app.seat VALUES (2, 2)"),
+                Arguments.of("GRANT SELECT ON seat TO other", "EXPLAIN UPDATE app.seat SET price = 2"),
+                Arguments.of("GRANT SELECT ON seat TO other", "EXPLAIN DELETE FROM app.seat"),
                 Arguments.of(
                         "CREATE DEFINER = nobody VIEW seats AS SELECT * FROM seat; GRANT ALL ON *.* TO other",
                         "SELECT * FROM app.seats"),

@@ -39,9 +39,14 @@ public final class StatementDigest {
     }
 
     public void recordExecution(long startNanos, long endNanos) {
-        long elapsedNanos = endNanos - startNanos;
         addValue(Total.EXECUTION_COUNT, 1);
-        addValue(Total.ELAPSED_NANOS, elapsedNanos);
+        extendExecution(startNanos, startNanos, endNanos);
+    }
+
+    /** Moves the end of an execution that has been recorded up to {@code recordedNanos}. */
+    public void extendExecution(long startNanos, long recordedNanos, long endNanos) {
+        long elapsedNanos = endNanos - startNanos;
+        addValue(Total.ELAPSED_NANOS, endNanos - recordedNanos);
         if (elapsedNanos > totals.get(getIndex(Total.MAX_NANOS))) {
             totals.accumulateAndGet(getIndex(Total.MAX_NANOS), elapsedNanos, Math::max);
         }

@@ -80,6 +80,11 @@ final class SessionPlanningContext implements PlanningContext {
                         : ParameterDerivation.DISABLED;
     }
 
+    /** Returns a context for another statement with the same settings and parameters. */
+    SessionPlanningContext createEmptyCopy() {
+        return new SessionPlanningContext(transactionManager, settings, parameterTypes, request);
+    }
+
     List<RequiredPrivilege> getRequiredPrivileges() {
         return requiredPrivileges.stream().map(Supplier::get).distinct().toList();
     }

@@ -179,6 +179,13 @@ public final class StatementPlanner {
     private ExecutableStatement createExecutableOrDenyAccess(
             Statement syntax, SessionPlanningContext context, PlanRequest request) {
         try {
+            if (syntax instanceof Statement.Explain explain && explain.statement() instanceof WriteStatement write) {
+                // Only the query of a write is explained, and the write must not leave its locks or programs in the
+                // plan.
+                SessionPlanningContext writeContext = context.createEmptyCopy();
+                var _ = createExecutableOrDenyAccess(write, writeContext, request);
+                writeContext.getRequiredPrivileges().forEach(context::requirePrivilege);
+            }
             return createExecutable(syntax, context);
         } catch (SqlException error) {
             // An account without access must not learn which tables and columns exist.

@@ -6,20 +6,26 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.catalog.TemporarySchema;
 import io.blipdb.sql.routine.CompiledProgram;
 import io.blipdb.sql.session.variable.SqlMode;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What replaces a session's own settings and account while a statement of a stored program runs.
  *
  * @param account null if that is the session's
+ * @param roles those that SET ROLE has activated for {@code account}, or null for its default roles
  */
 public record ProgramScope(
-        PlanningSettings settings, @Nullable AccountName account) {
+        PlanningSettings settings,
+        @Nullable AccountName account,
+        @Nullable List<AccountName> roles) {
     private static final Cache<CompiledProgram, PlanningSettings> SETTINGS =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
-    /** {@code callerAccount} is null if that is the session's. */
-    public static ProgramScope enterProgram(CompiledProgram program, @Nullable AccountName callerAccount) {
+    /** {@code callerAccount} is null if that is the session's. {@code outerScope} is null outside programs. */
+    public static ProgramScope enterProgram(
+            CompiledProgram program, @Nullable AccountName callerAccount, @Nullable ProgramScope outerScope) {
         PlanningSettings settings = SETTINGS.get(
                 program,
                 _ -> PlanningSettings.of(
@@ -27,12 +33,24 @@ public record ProgramScope(
                         SqlMode.parse(program.getOrigin().sqlMode()),
                         program.getOrigin().connectionCollation(),
                         TemporarySchema.EMPTY));
-        return new ProgramScope(settings, program.findDefiner() == null ? callerAccount : program.findDefiner());
+        if (program.findDefiner() != null) {
+            return new ProgramScope(settings, program.findDefiner(), null);
+        }
+        return new ProgramScope(
+                settings,
+                callerAccount,
+                outerScope != null && Objects.equals(outerScope.account(), callerAccount) ? outerScope.roles() : null);
+    }
+
+    public ProgramScope withRoles(@Nullable List<AccountName> newRoles) {
+        return new ProgramScope(settings, account, newRoles);
     }
 
     public ProgramScope withSqlMode(SqlMode mode) {
         return new ProgramScope(
-                PlanningSettings.of(settings.database(), mode, settings.collation(), TemporarySchema.EMPTY), account);
+                PlanningSettings.of(settings.database(), mode, settings.collation(), TemporarySchema.EMPTY),
+                account,
+                roles);
     }
 
     /** The temporary tables and the time zone remain those of {@code sessionSettings}. */
