@@ -27,3 +27,8 @@ what repeated it after a failure had grown case by case: for three error codes, 
 
 A call that does not fail takes the same rounds as before; `StatementRoundsTest` and `ChainedCallTest` count them. A failed segment is executed twice. The rest of its call then takes a client's rounds,
 and its transaction cannot move. That now also follows errors other than those of locks, a conflict beside a handler for 1213, and a query of over 1,000 rows beside a write.
+
+## Check
+
+`CallFaultTest` forces six errors, a cache miss and conflicts at each statement of generated procedures. It compares a merged and a statement-by-statement form with MySQL, where that statement signals the error.
+All 12 default seeds failed before the change, six first at a deadlock and six at error 1114. Afterwards 224 seeds agreed. `CallMoveTest` pauses the node at each statement of the same procedures.

@@ -14,6 +14,8 @@ public final class TransactionException extends RuntimeException {
         LOCK_LOST,
         /** Only the statement fails (1205). */
         LOCK_WAIT_TIMEOUT,
+        /** A router has moved the session to another node, which repeats the request. Nothing more of it may run here (1317). */
+        FENCED,
         /** A NOWAIT read found the row locked. Only the statement fails (3572). */
         LOCK_NOT_AVAILABLE,
         /** A NOWAIT or SKIP LOCKED read needs a lock for which the table has no room. Only the statement fails (1206). */

@@ -62,7 +62,7 @@ class ChannelFenceTest extends ClusterFixture {
         Reason lateFailure = cluster.awaitFailure(cluster.startStatement(fenced, lockRow(11, policy)));
         cluster.getScheduler().runUntilIdle();
         assertCommits(executeOn(2, lockRow(11, LockWaitPolicy.NOWAIT)));
-        assertThat(lateFailure).isEqualTo(Reason.LOCK_WAIT_TIMEOUT);
+        assertThat(lateFailure).isEqualTo(Reason.FENCED);
 
         cluster.awaitSuccess(fenced.rollback());
         cluster.getScheduler().runUntilIdle();

@@ -227,7 +227,7 @@ final class LockRequests {
                 answerRequest(
                         owner,
                         fenced.requestId(),
-                        new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The session has left this node"));
+                        new TransactionException(Reason.FENCED, "The session has left this node"));
             }
             case LockEvent.TableFull refusal ->
                 answerRequest(

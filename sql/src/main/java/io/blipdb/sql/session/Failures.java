@@ -122,6 +122,7 @@ final class Failures {
         return switch (reason) {
             case CONFLICT, DEADLOCK, LOCK_LOST -> new SqlException(ErrorCode.LOCK_DEADLOCK);
             case LOCK_WAIT_TIMEOUT -> new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            case FENCED -> new SqlException(ErrorCode.QUERY_INTERRUPTED);
             case LOCK_NOT_AVAILABLE -> new SqlException(ErrorCode.LOCK_NOWAIT);
             case LOCK_TABLE_FULL -> new SqlException(ErrorCode.LOCK_TABLE_FULL);
             case NOT_PRIMARY ->

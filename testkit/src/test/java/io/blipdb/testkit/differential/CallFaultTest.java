@@ -9,9 +9,12 @@ import io.blipdb.testkit.differential.KeyFaults.Fault;
 import io.blipdb.testkit.differential.ServerComparison.ClientSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Forces each {@link Fault} at each statement of generated procedures, which run merged and statement by statement. On MySQL that
@@ -49,6 +53,9 @@ class CallFaultTest {
               END IF;
             END""";
 
+    /** MySQL can signal no error that skips handlers. */
+    private static final Set<Fault> COMPARED_FAULTS = EnumSet.complementOf(EnumSet.of(Fault.FENCE));
+
     private static final KeyFaults FAULTS = new KeyFaults();
     private static final Multiset<Fault> OCCURRED_FAULTS = EnumMultiset.create(Fault.class);
 
@@ -66,7 +73,7 @@ class CallFaultTest {
 
     @AfterAll
     static void assertEveryFaultHasOccurred() {
-        assertThat(OCCURRED_FAULTS.elementSet()).containsExactly(Fault.values());
+        assertThat(OCCURRED_FAULTS.elementSet()).containsAll(COMPARED_FAULTS);
     }
 
     static LongStream listSeeds() {
@@ -85,7 +92,7 @@ class CallFaultTest {
                 var merged = new Variant(node.getPort(), "merged", seed, (_, sql) -> sql);
                 var separate = new Variant(node.getPort(), "separate", seed, (_, sql) -> "DO SLEEP(0); " + sql)) {
             for (String key : merged.generator.listSiteKeys()) {
-                for (Fault fault : Fault.values()) {
+                for (Fault fault : COMPARED_FAULTS) {
                     String expected = reference.runCall(fault, key);
                     for (Variant variant : List.of(merged, separate)) {
                         assertThat(variant.runCall(fault, key))
@@ -95,6 +102,33 @@ class CallFaultTest {
                 }
             }
         }
+    }
+
+    /** The session's next node repeats the call, so this one must not go on with it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE cell SET v = 6 WHERE id = 'fenced'", "EXECUTE s"})
+    void fencedLockRequestReachesNoHandler(String update) throws SQLException {
+        try (Connection connection = openConnection(node.getPort(), "fence")) {
+            var session = new ClientSession(connection);
+            session.executeScript(
+                    "DROP TABLE IF EXISTS cell; DROP PROCEDURE IF EXISTS p; " + CallGenerator.CREATE_TABLE);
+            session.executeStatement("PREPARE s FROM 'UPDATE cell SET v = 6 WHERE id = \"fenced\"'");
+            session.executeStatement(
+                    "CREATE PROCEDURE p() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION SET @handled = 1; %s; END"
+                            .formatted(update));
+
+            FAULTS.startFault(Fault.FENCE, "fenced");
+            String response = session.executeScript("CALL p()");
+
+            assertThat(FAULTS.endFault()).isOne();
+            assertThat(response).isEqualTo("error 1317");
+            assertThat(session.executeStatement("SELECT @handled")).isEqualTo("[null]");
+        }
+    }
+
+    private static Connection openConnection(int port, String database) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://127.0.0.1:%d/%s?createDatabaseIfNotExist=true".formatted(port, database), "root", "");
     }
 
     /** One form of the procedures of a seed, in a database of its own. */
@@ -109,10 +143,7 @@ class CallFaultTest {
         Variant(int port, String name, long seed, BiFunction<String, String, String> siteDecorator)
                 throws SQLException {
             generator = new CallGenerator(seed, siteDecorator);
-            session = new ClientSession(DriverManager.getConnection(
-                    "jdbc:mysql://127.0.0.1:%d/%s%d?createDatabaseIfNotExist=true".formatted(port, name, seed),
-                    "root",
-                    ""));
+            session = new ClientSession(openConnection(port, name + seed));
             start = STARTS.get(Math.floorMod(seed, STARTS.size()));
             level = LEVELS.get(Math.floorMod(seed, LEVELS.size()));
             call = seed % 5 < 2 ? "CALL p(increment('" + ARGUMENT_KEY + "'), @b)" : "CALL p(1, @b)";

@@ -34,6 +34,7 @@ final class KeyFaults {
         DISK_FULL(1114, Phase.EXECUTION, Reason.DISK_FULL),
         OUT_OF_MEMORY(1038, Phase.EXECUTION, () -> SqlException.withMessage(ErrorCode.OUT_OF_SORTMEMORY, "Forced")),
         NEWER_TABLE(1412, Phase.EXECUTION, () -> new SqlException(ErrorCode.TABLE_DEF_CHANGED)),
+        FENCE(1317, Phase.LOCKING, Reason.FENCED),
         CACHE_MISS(0, Phase.EXECUTION, WouldBlockException::new),
         STATEMENT_CONFLICT(0, Phase.LOCKING, Reason.CONFLICT),
         COMMIT_CONFLICT(0, Phase.COMMIT, Reason.CONFLICT);

@@ -110,7 +110,7 @@ final class SchemaChangeRunner {
                 case TOO_LARGE ->
                     cancelChange(
                             SqlException.withMessage(ErrorCode.TRANS_CACHE_FULL, requireNonNull(failure.getMessage())));
-                case CONFLICT, DEADLOCK, LOCK_LOST, LOCK_WAIT_TIMEOUT, LOCK_NOT_AVAILABLE, LOCK_TABLE_FULL ->
+                case CONFLICT, DEADLOCK, LOCK_LOST, LOCK_WAIT_TIMEOUT, FENCED, LOCK_NOT_AVAILABLE, LOCK_TABLE_FULL ->
                     batchExecutor.recordConflict();
             }
             return true;
