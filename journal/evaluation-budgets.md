@@ -22,4 +22,13 @@ Reduced forms of both are `ExpressionCostTest` and `StatementCostTest`.
 
 **Wrong guesses.** Decimal conversions of long digit strings were expected to be quadratic, and are not. `(a?){1000}` was expected to loop like `(){1000}`, but Java ends such a loop at its first empty match.
 
+**Cost.** Queries over 100,000 rows in memory, on three cores of a busy machine: the 11th fastest of 60 executions, in each of three alternating runs.
+
+| Query | 0.4.0, ms | With the counts, ms |
+|---|---|---|
+| `SUM(a * 2 + b)` with two conditions | 19.3, 16.6, 15.9 | 19.7, 17.4, 20.1 |
+| `REGEXP '(1\|2)+3$'` | 53.1, 51.8, 50.7 | 55.4, 54.6, 60.3 |
+| `SUM(j->>'$.a')` | 63.3, 65.9, 53.7 | 65.7, 70.5, 67.1 |
+| `ORDER BY` a string | 147.2, 123.2, 125.3 | 120.5, 126.8, 112.7 |
+
 **Limit.** One linear operation on one value, of at most 64 MiB, is not interrupted.

@@ -38,6 +38,7 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UnaryOperator;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
+import io.blipdb.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,8 +103,9 @@ public final class ExpressionBinder {
         deriveParameterTypes(node);
 
         return switch (node) {
-            case ExpressionNode.Literal literal -> Literals.bindLiteral(literal, collation);
-            case ExpressionNode.IntroducedLiteral literal -> Literals.toIntroducedConstant(literal, collation);
+            case ExpressionNode.Literal literal -> countLiteral(Literals.bindLiteral(literal, collation), literal);
+            case ExpressionNode.IntroducedLiteral literal ->
+                countLiteral(Literals.toIntroducedConstant(literal, collation), literal.literal());
             case ExpressionNode.Parameter(int index, boolean isPlaceholder) ->
                 new ParameterValue(index, context.getParameterType(index), isPlaceholder);
             case ExpressionNode.LocalVariable(int slot) -> Variables.bindLocalVariable(slot, context);
@@ -159,6 +161,15 @@ public final class ExpressionBinder {
                                 call, castJsonText(call.name(), call.arguments(), bindAll(call.arguments())))));
             default -> throw createMisplacedError(node);
         };
+    }
+
+    /** A literal of a common table expression is bound, and perhaps converted, at each use of that. */
+    @SuppressWarnings("ReferenceEquality")
+    private static Expression countLiteral(Expression bound, ExpressionNode.Literal literal) {
+        if (bound instanceof Constant constant && constant.value() != literal.value()) {
+            PlanningMemory.countCopy(Values.estimateLargeSizeBytes(constant.value()));
+        }
+        return bound;
     }
 
     private Expression bindStoredFunction(TableName name, List<ExpressionNode> argumentNodes) {

@@ -29,6 +29,7 @@ public final class MemoryAccount {
     private long usedBytes;
 
     private @Nullable IdentityHashMap<Object, Long> largestValueBytes;
+    private @Nullable Object firstDecodingScan;
     private long largestRowBytes = MIN_CHARGED_ROW_BYTES;
 
     /** Creates an account that draws on {@link #STATEMENT_POOL}, shared with every other such account. */
@@ -89,6 +90,16 @@ public final class MemoryAccount {
         }
     }
 
+    /** Reserves for the largest row that {@code scan} has decoded. {@link #reserveForStoredRow} covers one copy for the first scan. */
+    @SuppressWarnings("ReferenceEquality")
+    public void reserveForDecodedRow(Object scan, long sizeBytes) {
+        if (firstDecodingScan == null) {
+            firstDecodingScan = scan;
+        }
+        long unchargedBytes = sizeBytes - (scan == firstDecodingScan ? largestRowBytes : 0);
+        reserveForComputedValue(scan, unchargedBytes / ConversionContext.VALUE_COPY_COUNT);
+    }
+
     public void release(long sizeBytes) {
         pool.resize(usedBytes, usedBytes - sizeBytes);
         usedBytes -= sizeBytes;
@@ -108,6 +119,7 @@ public final class MemoryAccount {
     public void reset() {
         release(usedBytes);
         largestValueBytes = null;
+        firstDecodingScan = null;
         largestRowBytes = MIN_CHARGED_ROW_BYTES;
     }
 }

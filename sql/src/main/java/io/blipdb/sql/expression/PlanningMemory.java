@@ -5,6 +5,8 @@ import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.error.StepCounter;
+import io.blipdb.sql.type.ConversionContext;
+import io.blipdb.sql.type.Values;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 
@@ -31,6 +33,7 @@ public final class PlanningMemory {
     private final long tokenCount;
     private final long initialAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
     private long reservedBytes;
+    private long copiedBytes;
     private int stepCount;
 
     /** {@code tokenCount} is the approximate length of the statement. Only the calling thread may use the result. */
@@ -47,6 +50,16 @@ public final class PlanningMemory {
             if (++memory.stepCount % STEPS_PER_CHECK == 0) {
                 memory.reserveEstimate();
             }
+        }
+    }
+
+    /** Reports a copy of {@code sizeBytes} that the plan keeps. Unlike its nodes, a long literal is all of what was allocated for it. */
+    public static void countCopy(long sizeBytes) {
+        StepCounter.countSteps(sizeBytes / ConversionContext.BYTES_PER_COMPARISON);
+        if (sizeBytes >= Values.MIN_LARGE_VALUE_BYTES && CURRENT.isBound()) {
+            PlanningMemory memory = CURRENT.get();
+            memory.copiedBytes += sizeBytes;
+            memory.reserveEstimate();
         }
     }
 
@@ -67,7 +80,8 @@ public final class PlanningMemory {
     public long estimatePlanBytes() {
         long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - initialAllocatedBytes;
         return Math.min(allocatedBytes / ALLOCATION_PER_LIST_BYTE, tokenCount * MAX_BYTES_PER_TOKEN)
-                + allocatedBytes / ALLOCATION_PER_EXPANDED_BYTE;
+                + allocatedBytes / ALLOCATION_PER_EXPANDED_BYTE
+                + copiedBytes;
     }
 
     private void reserveEstimate() {

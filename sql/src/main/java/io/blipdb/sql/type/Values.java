@@ -21,7 +21,7 @@ public final class Values {
 
     private static final CharMatcher SPACE = CharMatcher.is(' ');
 
-    private static final int MIN_LARGE_VALUE_BYTES = 2048;
+    public static final int MIN_LARGE_VALUE_BYTES = 2048;
 
     private Values() {}
 

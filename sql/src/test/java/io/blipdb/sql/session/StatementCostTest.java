@@ -159,8 +159,14 @@ class StatementCostTest {
     static Stream<String> listOversizedStatements() {
         return Stream.of(
                 "UPDATE wide SET " + joinItems(100, index -> "c" + index + " = body"),
-                "SELECT COUNT(copy0) FROM wide, JSON_TABLE(JSON_ARRAY(body), '$' COLUMNS ("
+                "SELECT copy0 IS NULL FROM wide, JSON_TABLE(JSON_ARRAY(body), '$' COLUMNS ("
                         + joinItems(100, index -> "copy" + index + " LONGBLOB PATH '$[0]'") + ")) item",
+                "SELECT " + joinItems(100, _ -> "(SELECT body FROM wide) = ''"),
+                "CREATE TRIGGER copy BEFORE UPDATE ON wide FOR EACH ROW SET "
+                        + joinItems(40, index -> "NEW.c" + index + " = NEW.body") + "; UPDATE wide SET c99 = ''",
+                "CREATE TABLE pairs (a INT, b VARCHAR(9), PRIMARY KEY (a, b)); INSERT INTO pairs VALUES "
+                        + joinItems(10_000, index -> "(" + index + ", '')") + "; SELECT MAX(b) FROM pairs WHERE a IN ("
+                        + joinItems(100, String::valueOf) + ") AND b > REPEAT('a', 1000000)",
                 "SELECT COUNT(DISTINCT " + joinItems(100, _ -> "body") + ") FROM wide",
                 "SELECT JSON_LENGTH(JSON_ARRAY(" + joinItems(100, _ -> "o")
                         + ")) FROM (SELECT JSON_OBJECT(body, 1) o FROM wide LIMIT 1) d",
@@ -178,6 +184,28 @@ class StatementCostTest {
 
         assertThat(root.getErrorNumber(sql)).isEqualTo(OUT_OF_MEMORY);
         assertThat(root.queryRow("SELECT c0 FROM wide")).isEqualTo("NULL");
+    }
+
+    @Test
+    void decodedDocumentsAreCharged() {
+        root.execute(
+                "CREATE TABLE documents (content JSON); INSERT INTO documents VALUES (CONCAT('[', REPEAT('{},', 1000000), '{}]'))");
+        limitMemory();
+
+        assertThat(root.getErrorNumber("SELECT JSON_DEPTH(content) FROM documents"))
+                .isEqualTo(OUT_OF_MEMORY);
+    }
+
+    @Test
+    void copiesOfALongLiteralInAPlanAreCharged() {
+        String query = "SELECT LENGTH(_latin1'" + "a".repeat(1_000_000) + "') size";
+        String uses = "SELECT " + joinItems(100, _ -> "(SELECT size FROM expanded)");
+        root.execute("CREATE VIEW expanded AS " + query.replace("_latin1", ""));
+        limitMemory();
+
+        assertThat(root.getErrorNumber(uses)).isEqualTo(1041);
+        assertThat(root.getErrorNumber("WITH expanded AS (" + query + ") " + uses))
+                .isEqualTo(1041);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.blipdb.sql.executor.RowConsumer;
 import io.blipdb.sql.executor.RowSource;
 import io.blipdb.sql.executor.RowWork;
 import io.blipdb.sql.executor.StatementContext;
+import io.blipdb.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public record IndexScan(
         RowDecoder decoder,
         @Nullable SignedZeroColumns signedZeros,
         int frameOffset,
+        int columnCount,
         long columnMask,
         RowAccess access)
         implements RowSource {
@@ -44,7 +46,16 @@ public record IndexScan(
 
     public IndexScan withDecoder(RowDecoder newDecoder) {
         return new IndexScan(
-                layout, ranges, reverse, fetchesRow, newDecoder, signedZeros, frameOffset, columnMask, access);
+                layout,
+                ranges,
+                reverse,
+                fetchesRow,
+                newDecoder,
+                signedZeros,
+                frameOffset,
+                columnCount,
+                columnMask,
+                access);
     }
 
     @Override
@@ -218,6 +229,9 @@ public record IndexScan(
         context.addExaminedRows(1);
         context.chargeStoredRow(value.length);
         decoder.decode(key, value, frame, frameOffset);
+        if (value.length >= Values.MIN_LARGE_VALUE_BYTES) {
+            chargeDecodedRow(value.length, frame, context);
+        }
         if (signedZeros != null && signedZeros.containsZero(frame, frameOffset)) {
             byte[] rowKey = layout.getPrimaryKey(key, value);
             byte[] row = requireNonNull(
@@ -234,5 +248,16 @@ public record IndexScan(
             frame[access.valueSlot()] = value.length == Cursor.VALUE_PREFIX_BYTES ? null : value;
         }
         return true;
+    }
+
+    /** The last row of each scan stays in the frame, and a decoded document can be many times its stored size. */
+    private void chargeDecodedRow(int storedBytes, @Nullable Object[] frame, StatementContext context) {
+        long decodedBytes = 0;
+        for (int slot = frameOffset; slot < frameOffset + columnCount; slot++) {
+            decodedBytes += Values.estimateLargeSizeBytes(frame[slot]);
+        }
+        context.getMemoryAccount()
+                .reserveForDecodedRow(
+                        this, Math.max(decodedBytes, access.valueSlot() == RowAccess.NO_SLOT ? 0 : storedBytes));
     }
 }

@@ -28,6 +28,8 @@ public record KeyRanges(
     /** Bounds the cross product of IN and OR lists. Beyond it, the remaining columns are left to the filter. */
     private static final int MAXIMUM_COMBINATION_COUNT = 100_000;
 
+    private static final long CHARGE_UNIT_BYTES = 1 << 20;
+
     public KeyRanges {
         // A guard that holds makes it unnecessary to evaluate the patterns that follow it.
         patterns = patterns.stream()
@@ -165,6 +167,7 @@ public record KeyRanges(
             prefixes = extendPrefixes(prefixes, parts.get(partCount++), values, context);
         }
         List<IntervalCondition> intervals = partCount == pattern.points.size() ? pattern.intervals : List.of();
+        long heldBytes = 0;
         for (Prefix prefix : prefixes) {
             KeyRange range = KeyRange.ofPrefix(prefix.key, unique && partCount == parts.size() && !prefix.containsNull);
             if (intervals.isEmpty()) {
@@ -172,6 +175,13 @@ public record KeyRanges(
             } else {
                 int previousCount = ranges.size();
                 addIntervals(range, intervals, parts.get(partCount), frame, context, ranges);
+                for (int index = previousCount; index < ranges.size(); index++) {
+                    heldBytes = chargeKey(
+                            pattern,
+                            heldBytes,
+                            ranges.get(index).from().length + ranges.get(index).to().length,
+                            context);
+                }
                 if (splitsShortRanges
                         && unique
                         && partCount == parts.size() - 1
@@ -181,6 +191,15 @@ public record KeyRanges(
                 }
             }
         }
+    }
+
+    /** One long search value can recur in every range. Returns the size of the keys of {@code producer} with the new one. */
+    private static long chargeKey(Object producer, long heldBytes, int keyBytes, StatementContext context) {
+        long sizeBytes = heldBytes + keyBytes;
+        if (sizeBytes / CHARGE_UNIT_BYTES > heldBytes / CHARGE_UNIT_BYTES) {
+            context.reserveValueMemory(producer, sizeBytes);
+        }
+        return sizeBytes;
     }
 
     private static void addIntervals(
@@ -205,6 +224,7 @@ public record KeyRanges(
             Prefix[] prefixes, KeyPart part, List<@Nullable Object> values, StatementContext context) {
         Prefix[] extended = new Prefix[prefixes.length * values.size()];
         int count = 0;
+        long heldBytes = 0;
         for (Prefix prefix : prefixes) {
             for (Object value : values) {
                 if (count > 0) {
@@ -212,6 +232,7 @@ public record KeyRanges(
                 }
                 byte[] key =
                         KeyRange.continueKey(prefix.key).writeValue(part, value).toByteArray();
+                heldBytes = chargeKey(part, heldBytes, key.length, context);
                 extended[count++] = new Prefix(key, prefix.containsNull || value == null);
             }
         }

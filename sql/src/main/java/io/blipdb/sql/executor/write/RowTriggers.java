@@ -109,6 +109,9 @@ public final class RowTriggers {
                 }
             }
         }
+        if (newRow != null && event.isBefore()) {
+            context.chargeRow(newRow);
+        }
         for (int position = nullAssignedPositions.nextSetBit(0);
                 position >= 0;
                 position = nullAssignedPositions.nextSetBit(position + 1)) {

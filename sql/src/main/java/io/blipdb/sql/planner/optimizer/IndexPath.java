@@ -225,6 +225,7 @@ final class IndexPath {
                 coveringDecoder != null ? coveringDecoder : tableLayout.createDecoder(relation.getReadColumns()),
                 coveringDecoder == null ? null : SignedZeroColumns.find(relation.getTable(), decodedColumns),
                 relation.getFrameOffset(),
+                relation.getTable().getColumns().size(),
                 tableLayout.getColumnMask(relation.getReadColumns()) | ColumnMask.EXISTENCE,
                 access);
     }

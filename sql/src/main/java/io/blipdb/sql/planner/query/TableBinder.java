@@ -20,6 +20,7 @@ import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.operator.CorrelatedRows;
 import io.blipdb.sql.executor.operator.HashLookup;
 import io.blipdb.sql.expression.Coercibility;
+import io.blipdb.sql.expression.PlanningMemory;
 import io.blipdb.sql.parser.SqlParser;
 import io.blipdb.sql.parser.StoredDefinitions;
 import io.blipdb.sql.parser.tree.LockingClause;
@@ -203,8 +204,10 @@ final class TableBinder {
         }
         Relation query;
         try {
-            query = StoredDefinitions.readDefinition(
-                    () -> bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking)));
+            query = StoredDefinitions.readDefinition(() -> {
+                PlanningMemory.countCopy(view.queryText().length());
+                return bindQuery(SqlParser.parseQuery(view.queryText()), environment.enterView(view, locking));
+            });
         } catch (SqlException error) {
             throw INVALID_VIEW_CAUSES.contains(error.getCode())
                     ? createViewError(ErrorCode.VIEW_INVALID, view).withCause(error)

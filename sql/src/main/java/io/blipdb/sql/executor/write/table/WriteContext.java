@@ -81,6 +81,15 @@ public final class WriteContext {
         }
     }
 
+    /** Charges for all values of {@code row}, which a trigger may have replaced. */
+    public void chargeRow(@Nullable Object[] row) {
+        endAssignments();
+        for (Object value : row) {
+            chargeColumnValue(value);
+        }
+        endAssignments();
+    }
+
     /** Makes the next {@link #chargeColumnValue} belong to another row. */
     void endAssignments() {
         assignedBytes = 0;
