@@ -69,7 +69,7 @@ final class BlockerSearch {
         if (position == null) {
             return true;
         }
-        if (LockTree.precedes(start, position)
+        if (QueuedRequest.precedes(start, position)
                 && start.awaitedLocks.stream().anyMatch(lock -> omitEscrow(lock).conflictsWith(wait.lock()))) {
             return false;
         }
@@ -97,7 +97,7 @@ final class BlockerSearch {
             }
             Lock lock = omitEscrow(match.lock);
             QueuedRequest visitedPosition = positionsByLock.get(lock);
-            if (visitedPosition == null || LockTree.precedes(visitedPosition, position)) {
+            if (visitedPosition == null || QueuedRequest.precedes(visitedPosition, position)) {
                 positionsByLock.put(lock, position);
                 pendingWaits.add(new Wait(lock, position, false));
             }

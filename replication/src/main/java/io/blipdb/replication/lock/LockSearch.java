@@ -1,6 +1,6 @@
 package io.blipdb.replication.lock;
 
-import static io.blipdb.replication.lock.LockTree.precedes;
+import static io.blipdb.replication.lock.QueuedRequest.precedes;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
@@ -165,10 +165,10 @@ final class LockSearch {
     }
 
     private static @Nullable QueuedRequest getExtreme(@Nullable LockTree tree, boolean isLast) {
-        if (tree == null) {
+        if (!(tree instanceof RequestTree requests)) {
             return null;
         }
-        return isLast ? tree.lastRequest : tree.firstRequest;
+        return isLast ? requests.lastRequest : requests.firstRequest;
     }
 
     private static boolean isBetter(@Nullable QueuedRequest request, @Nullable QueuedRequest best, boolean isLast) {
@@ -176,17 +176,21 @@ final class LockSearch {
     }
 
     private boolean admitsSubtree(LockTree tree) {
+        return (ignoredHolder == null || !ignoredHolder.equals(tree.soleHolder))
+                && (!(tree instanceof RequestTree requests) || admitsRequests(requests))
+                && endsLateEnough(tree.lastEndingLock);
+    }
+
+    private boolean admitsRequests(RequestTree tree) {
         boolean needsEqualEscrow =
                 relation == Relation.CONFLICTS && (probe.awaitsEscrow() || tree.entry.lock.awaitsEscrow());
         Escrow escrow = needsEqualEscrow && tree.entry.isOrderedByEscrow() ? probe.escrow() : null;
         return (lowerBound == null || precedes(lowerBound, tree.lastRequest))
                 && (upperBound == null || precedes(tree.firstRequest, upperBound))
-                && (ignoredHolder == null || !ignoredHolder.equals(tree.soleHolder))
                 && (requiredMemberId == ANY_MEMBER || (tree.memberBits & (1L << requiredMemberId)) != 0)
                 && tree.soleMemberId != ignoredMemberId
                 && (escrow == null
-                        || (tree.minEscrowId <= escrow.transactionId() && escrow.transactionId() <= tree.maxEscrowId))
-                && endsLateEnough(tree.lastEndingLock);
+                        || (tree.minEscrowId <= escrow.transactionId() && escrow.transactionId() <= tree.maxEscrowId));
     }
 
     private boolean endsLateEnough(Lock lock) {

@@ -1,7 +1,5 @@
 package io.blipdb.replication.lock;
 
-import static io.blipdb.replication.lock.QueuedRequest.QUEUE_ORDER;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,9 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The locks of one category of a {@link LockIndex}: an immutable treap in the order of {@link IndexedLock#compare}. Each node
  * summarizes its subtree, so that a {@link LockSearch} can skip it.
  */
-final class LockTree {
-    static final int SEVERAL_MEMBERS = -1;
-
+sealed class LockTree permits RequestTree {
     final IndexedLock entry;
     final @Nullable LockTree left;
     final @Nullable LockTree right;
@@ -21,67 +17,35 @@ final class LockTree {
     /** The lock with the greatest end, or the greatest key if the locks have no ends. */
     final Lock lastEndingLock;
 
-    // In queue order. Null for granted locks.
-    final @Nullable QueuedRequest firstRequest;
-    final @Nullable QueuedRequest lastRequest;
-
     /** Null if the locks have several holders. */
     final @Nullable LockHolder soleHolder;
 
-    // Of the requests. The bits are member ids modulo 64.
-    final int soleMemberId;
-    final long memberBits;
-
-    // See IndexedLock.getEscrowId.
-    final long minEscrowId;
-    final long maxEscrowId;
-
     private final int priority;
 
-    private LockTree(IndexedLock entry, int priority, @Nullable LockTree left, @Nullable LockTree right) {
+    LockTree(IndexedLock entry, int priority, @Nullable LockTree left, @Nullable LockTree right) {
         this.entry = entry;
         this.priority = priority;
         this.left = left;
         this.right = right;
-        Lock lastEnding = entry.lock;
-        QueuedRequest first = entry.request;
-        QueuedRequest last = first;
-        LockHolder holder = entry.holder;
-        int memberId = entry.holder.memberId;
-        long bits = 1L << memberId;
-        long minEscrowId = entry.getEscrowId();
-        long maxEscrowId = minEscrowId;
-        for (int side = 0; side < 2; side++) {
-            LockTree child = side == 0 ? left : right;
-            if (child == null) {
-                continue;
-            }
-            if (entry.isKeyLock()
-                    ? side == 1
-                    : Arrays.compareUnsigned(child.lastEndingLock.end(), lastEnding.end()) > 0) {
-                lastEnding = child.lastEndingLock;
-            }
-            first = precedes(child.firstRequest, first) ? child.firstRequest : first;
-            last = precedes(last, child.lastRequest) ? child.lastRequest : last;
-            holder = entry.holder.equals(child.soleHolder) ? holder : null;
-            memberId = child.soleMemberId == memberId ? memberId : SEVERAL_MEMBERS;
-            bits |= child.memberBits;
-            minEscrowId = Math.min(minEscrowId, child.minEscrowId);
-            maxEscrowId = Math.max(maxEscrowId, child.maxEscrowId);
-        }
-        this.lastEndingLock = lastEnding;
-        this.firstRequest = first;
-        this.lastRequest = last;
-        this.soleHolder = holder;
-        this.soleMemberId = memberId;
-        this.memberBits = bits;
-        this.minEscrowId = minEscrowId;
-        this.maxEscrowId = maxEscrowId;
+        this.lastEndingLock = entry.isKeyLock()
+                ? (right == null ? entry.lock : right.lastEndingLock)
+                : selectLastEnding(selectLastEnding(entry.lock, left), right);
+        boolean hasOneHolder = (left == null || entry.holder.equals(left.soleHolder))
+                && (right == null || entry.holder.equals(right.soleHolder));
+        this.soleHolder = hasOneHolder ? entry.holder : null;
     }
 
-    /** Returns false if either is null. */
-    static boolean precedes(@Nullable QueuedRequest first, @Nullable QueuedRequest second) {
-        return first != null && second != null && QUEUE_ORDER.compare(first, second) < 0;
+    private static LockTree createNode(
+            IndexedLock entry, int priority, @Nullable LockTree left, @Nullable LockTree right) {
+        return (entry.request == null && entry.lock.escrow() == null)
+                ? new LockTree(entry, priority, left, right)
+                : new RequestTree(entry, priority, left, right);
+    }
+
+    private static Lock selectLastEnding(Lock range, @Nullable LockTree child) {
+        return (child != null && Arrays.compareUnsigned(child.lastEndingLock.end(), range.end()) > 0)
+                ? child.lastEndingLock
+                : range;
     }
 
     static void forEachEntry(@Nullable LockTree tree, Consumer<IndexedLock> visitor) {
@@ -97,7 +61,7 @@ final class LockTree {
         int middleIndex = (startIndex + endIndex) >>> 1;
         return startIndex == endIndex
                 ? null
-                : new LockTree(
+                : createNode(
                         sortedEntries.get(middleIndex),
                         Integer.MAX_VALUE - Integer.MAX_VALUE / (endIndex - startIndex + 1),
                         createBalanced(sortedEntries, startIndex, middleIndex),
@@ -107,7 +71,7 @@ final class LockTree {
     /** {@code priority} is random, and not negative. */
     static LockTree addEntry(@Nullable LockTree tree, IndexedLock added, int priority) {
         if (tree == null) {
-            return new LockTree(added, priority, null, null);
+            return createNode(added, priority, null, null);
         }
         if (IndexedLock.compare(tree.entry, added) > 0) {
             LockTree child = addEntry(tree.left, added, priority);
@@ -145,6 +109,6 @@ final class LockTree {
     }
 
     private LockTree withChildren(@Nullable LockTree newLeft, @Nullable LockTree newRight) {
-        return new LockTree(entry, priority, newLeft, newRight);
+        return createNode(entry, priority, newLeft, newRight);
     }
 }

@@ -64,6 +64,11 @@ final class QueuedRequest {
         this.arrivalNumber = arrivalNumber;
     }
 
+    /** Compares by {@link #QUEUE_ORDER}. Returns false if either is null. */
+    static boolean precedes(@Nullable QueuedRequest first, @Nullable QueuedRequest second) {
+        return first != null && second != null && QUEUE_ORDER.compare(first, second) < 0;
+    }
+
     /** Returns whether another transaction may be granted a conflicting lock beside {@code lock}. */
     static boolean isPassable(Lock lock) {
         return (lock.mode() == RowLockMode.INCREMENT || lock.mode() == RowLockMode.REFERENCE) && lock.end() == null;

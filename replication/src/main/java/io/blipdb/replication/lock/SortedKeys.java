@@ -113,13 +113,14 @@ final class SortedKeys {
             }
         }
         Arrays.sort(kept, 0, keptCount);
-        entries = new Entry[keptCount + Math.max(MIN_TAIL_LENGTH, TAIL_LENGTH_FACTOR * (int) Math.sqrt(keptCount))];
         entryCount = 0;
         for (int index = 0; index < keptCount; index++) {
-            if (index == 0 || kept[index].compareTo(kept[index - 1]) != 0) {
-                entries[entryCount++] = kept[index];
+            if (entryCount == 0 || kept[index].compareTo(kept[entryCount - 1]) != 0) {
+                kept[entryCount++] = kept[index];
             }
         }
+        entries = new Entry[entryCount + Math.max(MIN_TAIL_LENGTH, TAIL_LENGTH_FACTOR * (int) Math.sqrt(entryCount))];
+        System.arraycopy(kept, 0, entries, 0, entryCount);
         sortedCount = entryCount;
         tailPrefixes = new long[entries.length - sortedCount];
         minLockCount = (sortedCount - MIN_TAIL_LENGTH) / 4;

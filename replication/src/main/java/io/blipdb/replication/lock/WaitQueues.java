@@ -76,7 +76,7 @@ final class WaitQueues {
                     IndexedLock match = lock.end() == null && tree.entry.isKeyLock()
                             ? search.findGreatest(tree, null)
                             : search.findAny(tree);
-                    if (match != null && (latest == null || LockTree.precedes(latest, match.request))) {
+                    if (match != null && (latest == null || QueuedRequest.precedes(latest, match.request))) {
                         latest = match.request;
                     }
                 }

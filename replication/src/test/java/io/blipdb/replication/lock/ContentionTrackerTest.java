@@ -32,6 +32,19 @@ class ContentionTrackerTest {
         assertThat(isHotAfter(0)).isFalse();
     }
 
+    @Test
+    void longKeyIsTrackedByItsPrefix() {
+        byte[] longKey = new byte[3 << 20];
+        for (int conflictCount = 0; conflictCount < 4; conflictCount++) {
+            tracker.recordConflict(longKey);
+        }
+
+        assertThat(tracker.isContended(longKey)).isTrue();
+        assertThat(tracker.getHotKeys())
+                .extracting(hotKey -> hotKey.key().length)
+                .containsExactly(256);
+    }
+
     private boolean isHotAfter(long pauseMillis) {
         nowNanos += TimeUnit.MILLISECONDS.toNanos(pauseMillis);
         tracker.onTick(nowNanos);

@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
 
 /**
  * Fills a lock table with granted locks of one kind and waiters of another, and applies every kind of entry to it. Each phase has
- * as many locks or commands as there are granted locks and waiters. The arguments are the names of the two kinds and of an
- * {@link Ending}, and that size. The result has the steps of each phase.
+ * as many locks or commands as there are granted locks and waiters. The arguments are the names of the two kinds and of the
+ * {@link Holders}, and that size. The result has the steps of each phase.
  */
 public final class LockWorkload implements BiFunction<List<String>, Integer, Map<String, Long>> {
     enum LockKind {
@@ -45,12 +45,9 @@ public final class LockWorkload implements BiFunction<List<String>, Integer, Map
         MIXED
     }
 
-    /** The first two have one holder of all granted locks, and the others one holder for each. */
-    enum Ending {
-        RELEASE_OF_ONE_HOLDER,
-        CANCELLATION,
-        RELEASE,
-        VIEW_CHANGE
+    enum Holders {
+        ONE,
+        ONE_PER_LOCK
     }
 
     private static final long FIRST_HOLDER_ID = 1;
@@ -71,11 +68,10 @@ public final class LockWorkload implements BiFunction<List<String>, Integer, Map
     public Map<String, Long> apply(List<String> names, Integer lockCount) {
         LockKind grantedKind = LockKind.valueOf(names.get(0));
         LockKind awaitedKind = LockKind.valueOf(names.get(1));
-        Ending ending = Ending.valueOf(names.get(2));
         size = lockCount;
         stepCountsByPhase = new LinkedHashMap<>();
         table = new SharedLockTable(new LockTable(Integer.highestOneBit(4 * size), (_, _) -> {}));
-        boolean hasOneHolder = ending.compareTo(Ending.RELEASE) < 0;
+        boolean hasOneHolder = Holders.valueOf(names.get(2)) == Holders.ONE;
 
         runPhase("grants", () -> {
             if (hasOneHolder) {
@@ -95,7 +91,7 @@ public final class LockWorkload implements BiFunction<List<String>, Integer, Map
                 () -> table.readTable(current -> current.getRules().listContenders().stream()
                         .map(current.getRules()::findBlockingLock)
                         .toList()));
-        runPhase(ending.name(), () -> endTransactions(ending));
+        endTransactions();
         return stepCountsByPhase;
     }
 
@@ -126,16 +122,17 @@ public final class LockWorkload implements BiFunction<List<String>, Integer, Map
         runPhase("writeset", () -> table.findLockedAccess(writeset));
     }
 
-    private void endTransactions(Ending ending) {
-        switch (ending) {
-            case RELEASE_OF_ONE_HOLDER, RELEASE -> {
-                forEachId(FIRST_HOLDER_ID, id -> table.releaseCommitted(id, ++seqno));
-                forEachId(FIRST_WAITER_ID, id -> applyCommand(new LockCommand.Release(id, 0)));
+    private void endTransactions() {
+        runPhase("cancellations", () -> {
+            for (long id = FIRST_WAITER_ID + size - 1; id > FIRST_WAITER_ID + size * 3L / 4; id--) {
+                applyCommand(new LockCommand.CancelWait(id));
             }
-            case CANCELLATION ->
-                forEachId(0, offset -> applyCommand(new LockCommand.CancelWait(FIRST_WAITER_ID + size - 1 - offset)));
-            case VIEW_CHANGE -> table.retainMembers(List.of(0), ++seqno);
-        }
+        });
+        runPhase("view change", () -> table.retainMembers(List.of(0, 1), ++seqno));
+        runPhase("releases", () -> {
+            forEachId(FIRST_HOLDER_ID, id -> table.releaseCommitted(id, ++seqno));
+            forEachId(FIRST_WAITER_ID, id -> applyCommand(new LockCommand.Release(id, 0)));
+        });
     }
 
     private Writeset createWriteset() {
