@@ -132,7 +132,7 @@ class ChannelEndpointTest {
 
         output.runOnEventLoop(continuation);
         eventLoop.execute(() -> output.runOnEventLoop(continuation));
-        eventLoop.execute(output.guardTask(continuation));
+        output.submitTask(continuation);
 
         assertThat(eventLoop.submit(closeCount::get).get()).isEqualTo(3);
     }

@@ -35,6 +35,11 @@ public interface Client extends RowOutput {
         return task;
     }
 
+    /** Queues {@code task} on the event loop, even from that thread, within {@link #guardTask}. */
+    default void submitTask(Runnable task) {
+        getEventLoop().execute(guardTask(task));
+    }
+
     InetSocketAddress getAddress();
 
     /** Returns the objects of the connection that each request uses. It is first called after the login. */

@@ -67,6 +67,8 @@ final class ConflictReplay {
                 scheduleInterruption(INTERRUPTION_INTERVAL_MILLIS);
             }
         };
-        session.getClient().getEventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+        session.getClient()
+                .getEventLoop()
+                .schedule(session.getClient().guardTask(task), delayMillis, TimeUnit.MILLISECONDS);
     }
 }

@@ -293,7 +293,7 @@ final class ProcedureCall extends ForwardingClient {
     private void scheduleStep(Runnable starter) {
         session.getState().getTransaction().setAutocommitForced(false);
         CompletableFuture<?> writable = super.isOutputFull() ? flushOutput() : CompletableFuture.completedFuture(true);
-        writable.thenRun(() -> getEventLoop().execute(() -> {
+        writable.thenRun(() -> submitTask(() -> {
             if (session.isClosed()) {
                 return;
             }

@@ -400,7 +400,7 @@ public final class Session implements SessionSummary, AutoCloseable {
         if (request.hasNextStatement()) {
             CompletableFuture<?> writable =
                     client.isOutputFull() ? client.flushOutput() : CompletableFuture.completedFuture(true);
-            writable.thenRun(() -> client.getEventLoop().execute(() -> startStatement(request.createNextRequest())));
+            writable.thenRun(() -> client.submitTask(() -> startStatement(request.createNextRequest())));
         }
     }
 
@@ -625,7 +625,7 @@ public final class Session implements SessionSummary, AutoCloseable {
         StatementExecution target = suspended == null ? execution : suspended;
         ProcedureCall targetCall = call;
         if (target != null || targetCall != null) {
-            client.getEventLoop().execute(() -> interruptCall(target, targetCall));
+            client.submitTask(() -> interruptCall(target, targetCall));
         }
         interruptExecution(target);
     }
@@ -651,7 +651,7 @@ public final class Session implements SessionSummary, AutoCloseable {
 
     private void interruptExecution(@Nullable StatementExecution target) {
         if (target != null) {
-            client.getEventLoop().execute(() -> target.interrupt(ErrorCode.QUERY_INTERRUPTED));
+            client.submitTask(() -> target.interrupt(ErrorCode.QUERY_INTERRUPTED));
         }
     }
 
@@ -915,7 +915,7 @@ public final class Session implements SessionSummary, AutoCloseable {
 
     <T> void deliverOutcome(
             CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<SqlException> errorHandler) {
-        future.whenComplete((result, failure) -> client.getEventLoop().execute(() -> {
+        future.whenComplete((result, failure) -> client.submitTask(() -> {
             watchdog.stop();
             if (failure == null) {
                 resultHandler.accept(result);

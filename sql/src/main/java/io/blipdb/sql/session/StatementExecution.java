@@ -100,11 +100,13 @@ final class StatementExecution {
         session.getEngine()
                 .getWorkers()
                 .deferSlowExecution(
-                        session.getClient().getEventLoop(), request.getPlan().workHistory(), () -> {
+                        session.getClient().getEventLoop(),
+                        request.getPlan().workHistory(),
+                        session.getClient().guardTask(() -> {
                             if (tryFinishStep(runStep())) {
                                 runSteps();
                             }
-                        });
+                        }));
     }
 
     /** Returns the failure of the current step, or null. An execution starts its validation on the same thread. */
@@ -177,7 +179,10 @@ final class StatementExecution {
         return timeoutMillis > 0
                 ? session.getClient()
                         .getEventLoop()
-                        .schedule(() -> interrupt(ErrorCode.QUERY_TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS)
+                        .schedule(
+                                session.getClient().guardTask(() -> interrupt(ErrorCode.QUERY_TIMEOUT)),
+                                timeoutMillis,
+                                TimeUnit.MILLISECONDS)
                 : null;
     }
 
@@ -216,7 +221,7 @@ final class StatementExecution {
         session.getEngine().executeOnWorker(() -> {
             Throwable failure =
                     ScopedValue.where(PlanningControl.CURRENT, control).call(this::runStep);
-            session.getClient().getEventLoop().execute(() -> endWorker(failure));
+            session.getClient().submitTask(() -> endWorker(failure));
         });
     }
 

@@ -90,7 +90,7 @@ final class TransactionReplay {
 
     /** Each statement is a task of its own, so that a long record delays no other connection. */
     void scheduleNextStatement() {
-        session.getClient().getEventLoop().execute(() -> {
+        session.getClient().submitTask(() -> {
             if (remainingStatements.isEmpty()) {
                 completionHandler.handleCompletion(replayCount, null);
             } else {
