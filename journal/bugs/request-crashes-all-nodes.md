@@ -11,7 +11,7 @@ replaces the request, and the client gets an error. `NodeProcess` tells a crash 
 
 **Rejected.** An error that leaves the transaction open: the request may be its `COMMIT`. Keeping the session after a failed `COM_STMT_EXECUTE`: the next one could rely on parameter types that no node has kept.
 
-**Wrong guess.** That the first crash is known before the second node stalls. On five real nodes, the request once reached a third node first, and ended all three.
+**Wrong guess.** That the first crash is known before the second node stalls. On five real nodes, the request once reached a third node first, and ended all three. It did so again when the first node answered for a moment between two collections, and when a probe chose the same zone.
 
 **Failed.** Error 1041 outside a transaction, so that no application would retry. `RoutedSimulationTest` failed in five seeds: innocent calls got it when all nodes were killed, and applications are promised that they need to handle only 1213.
 An application that retries a fatal statement therefore ends two more nodes.

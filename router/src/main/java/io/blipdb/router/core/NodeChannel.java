@@ -56,6 +56,7 @@ final class NodeChannel implements FrameListener {
     private boolean isLagging;
     private boolean wasFailing;
     private long lagStartNanos;
+    private long lagEndNanos;
 
     NodeChannel(RouterCore router, NodeAddress node, boolean isReplica, Dialer dialer) {
         this.router = router;
@@ -156,7 +157,15 @@ final class NodeChannel implements FrameListener {
         if (!isLagging) {
             lagStartNanos = router.getNowNanos();
         }
+        if (isLagging) {
+            lagEndNanos = router.getNowNanos();
+        }
         isLagging = lagging;
+    }
+
+    /** Like {@link #isFailing}, but a lag also counts for {@code durationNanos} after its end. */
+    boolean hasFailedWithin(long durationNanos) {
+        return isFailing() || router.getNowNanos() - lagEndNanos < durationNanos;
     }
 
     /** Called at each tick. A large request waits for a probe only while its channel is failing. */

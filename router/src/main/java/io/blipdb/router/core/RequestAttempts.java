@@ -2,11 +2,16 @@ package io.blipdb.router.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that one request has left without a response. It may be the reason why they crash. */
 final class RequestAttempts {
     private static final int MAX_CRASH_COUNT = 2;
+
+    /** A node that is running out of heap answers for a moment after each collection. */
+    private static final long MIN_RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A node that runs out of memory stalls first, so it may crash after the request has left, until {@code expiryNanos}. */
     private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos) {
@@ -42,13 +47,17 @@ final class RequestAttempts {
     boolean hasFailedNode(long nowNanos) {
         return attempts.stream()
                 .anyMatch(attempt -> attempt.hasCrashed()
-                        || (attempt.channel().isFailing() && nowNanos - attempt.expiryNanos() < 0));
+                        || (attempt.channel().hasFailedWithin(MIN_RECOVERY_NANOS)
+                                && nowNanos - attempt.expiryNanos() < 0));
     }
 
-    /** Selects the zones that the request has not left if one is healthy, then those without a crash, and then all. */
-    Predicate<NodeChannel> preferZones(Balancer balancer, long nowNanos) {
-        Predicate<NodeChannel> isUntried =
-                channel -> !hasAttemptIn(channel.getNode().zone());
+    /** Selects the zones that have not had the request if one is healthy, then those without a crash, and then all.
+     *
+     * @param currentZone the zone that has the request now, if any
+     */
+    Predicate<NodeChannel> preferZones(Balancer balancer, @Nullable String currentZone, long nowNanos) {
+        Predicate<NodeChannel> isUntried = channel -> !channel.getNode().zone().equals(currentZone)
+                && !hasAttemptIn(channel.getNode().zone());
         Predicate<NodeChannel> isIntact =
                 channel -> !mayHaveCrashIn(channel.getNode().zone(), nowNanos);
         if (balancer.hasChannel(isUntried)) {

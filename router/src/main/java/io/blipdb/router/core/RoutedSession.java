@@ -387,7 +387,12 @@ public final class RoutedSession {
      * sessions that move at once would otherwise be copied to its queue.
      */
     private @Nullable NodeChannel chooseResumptionChannel() {
-        Predicate<NodeChannel> isPreferred = attempts.preferZones(router.getBalancer(), router.getNowNanos());
+        // A probe is chosen while the request is still on its stream.
+        String currentZone = stream != null && phase == Phase.REPEATABLE
+                ? stream.channel().getNode().zone()
+                : null;
+        Predicate<NodeChannel> isPreferred =
+                attempts.preferZones(router.getBalancer(), currentZone, router.getNowNanos());
         return router.getBalancer()
                 .chooseChannel(isPreferred.and(channel -> channel.getSink().isWritable()));
     }

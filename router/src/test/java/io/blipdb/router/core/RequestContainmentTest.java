@@ -15,6 +15,7 @@ import io.blipdb.router.protocol.Heartbeat;
 import io.blipdb.router.protocol.NodeAddress;
 import io.blipdb.router.protocol.NodeDirectory;
 import io.blipdb.router.protocol.Progress;
+import io.blipdb.router.protocol.Resumption;
 import io.blipdb.router.protocol.StateEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -46,6 +47,7 @@ class RequestContainmentTest {
         STALL_AND_CRASH,
         EARLY_STALL_AND_CRASH,
         LONG_STALL_AND_CRASH,
+        INTERMITTENT_STALL_AND_CRASH,
         PAUSE,
         RESET,
         REJECTING_CUT,
@@ -89,6 +91,18 @@ class RequestContainmentTest {
         execute("fault");
 
         assertThat(responses).containsExactly("error 1213");
+        assertThat(faultedNodes).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALL_AND_CRASH", "INTERMITTENT_STALL_AND_CRASH"})
+    void probedTransactionTakesOnlyTwoNodes(Fault stall) {
+        fault = stall;
+        startRouter("aaaaaabc");
+
+        execute("write", "fault");
+
+        assertThat(responses).containsExactly("ok", "error 1213");
         assertThat(faultedNodes).hasSize(2);
     }
 
@@ -218,7 +232,10 @@ class RequestContainmentTest {
     }
 
     private static Progress createProgress(String statement) {
-        int flags = Progress.MOVABLE | (statement.equals("write") ? Progress.RECORDS_REQUEST : Progress.CLEARS_RECORD);
+        int flags = Progress.MOVABLE
+                | (statement.equals("write")
+                        ? Progress.RECORDS_REQUEST | Progress.CAN_PROBE_WRITES
+                        : Progress.CLEARS_RECORD);
         List<StateEntry> changes =
                 statement.equals("set") ? List.of(new StateEntry(1, new byte[VARIABLE_BYTES])) : List.of();
         return new Progress(flags, changes, Fields.NO_BYTES, Fields.NO_BYTES);
@@ -304,6 +321,10 @@ class RequestContainmentTest {
                 case EARLY_STALL_AND_CRASH -> stallAndCrash(100, 900);
                 // The router has replaced the silent channel by then.
                 case LONG_STALL_AND_CRASH -> stallAndCrash(1500, 2800);
+                case INTERMITTENT_STALL_AND_CRASH -> {
+                    silenceEndNanos = computeDeadlineNanos(300);
+                    stallAndCrash(450, 900);
+                }
                 case PAUSE -> silenceEndNanos = computeDeadlineNanos(3000);
                 case RESET -> resetConnections();
                 case REJECTING_CUT -> {
@@ -346,6 +367,11 @@ class RequestContainmentTest {
             switch (type) {
                 case OPEN -> reply(FrameType.RESPONSE, streamId, createProgress("")::writeTo);
                 case INPUT -> executeStatement(streamId, body.skipBytes(5).toString(US_ASCII));
+                case RESUME -> {
+                    if (Resumption.readFrom(body).isProbe()) {
+                        reply(FrameType.PROBED, streamId, result -> result.writeBoolean(true));
+                    }
+                }
                 case PING ->
                     reply(
                             FrameType.PONG,
