@@ -47,6 +47,9 @@ public interface StatementContext extends EvaluationContext {
         countWork(RowWork.KEYED);
     }
 
+    /** Throws if KILL or a timeout has interrupted the statement. */
+    default void checkInterruption() {}
+
     /** Calls {@code binding}, which parses, binds or plans during the execution, such that KILL and timeouts interrupt it. */
     default <T> T callInterruptibly(Supplier<T> binding) {
         return StepCounter.callWithChecks(() -> countComparisons(StepCounter.STEPS_PER_CHECK), binding);

@@ -117,6 +117,11 @@ abstract sealed class PlanContext implements StatementContext permits ExecutionC
     }
 
     @Override
+    public void checkInterruption() {
+        control.checkInterruption();
+    }
+
+    @Override
     public void countComparisons(long comparisonCount) {
         control.countComparisons(comparisonCount);
     }

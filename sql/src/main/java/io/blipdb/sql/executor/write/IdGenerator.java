@@ -14,7 +14,6 @@ import io.blipdb.sql.executor.write.sequence.ValueBlock;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.StatementInputs.Kind;
 import io.blipdb.sql.expression.StatementInputs.Source;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -187,14 +186,8 @@ final class IdGenerator {
                 if (!context.isWorkerThread()) {
                     throw restart;
                 }
-                BlockingTransactions.awaitInterruptibly(restart.getReadyFuture(), this::checkInterruption);
+                BlockingTransactions.awaitInterruptibly(restart.getReadyFuture(), context::checkInterruption);
             }
-        }
-    }
-
-    private void checkInterruption() {
-        if (!context.getSession().sleep(Duration.ZERO)) {
-            throw context.getSession().createInterruptionError();
         }
     }
 }
