@@ -50,3 +50,12 @@ That gate was removed with version 3: no release ever supported only version 1.
 
 A rolling upgrade of three real nodes from 0.1.0, with one node taken back and forth first, ran under a sequential writer. The version stayed 1 until
 the last node had restarted. None of 539 acknowledged rows was missing, the replicas were identical, and no node logged a warning.
+
+## Version 6
+
+It changes the verdicts of large writesets and the order of upgrades, but no format of the lock table. So the table stays across the version change, and each rule tests `RuleVersion`. A second frozen table,
+as for version 4, would have been a copy of the whole package.
+
+An upgraded member ran no lock maintenance below its own version, because the frozen table had a protocol of its own. At version 5 it must: its peers need its heartbeats, and only it releases the locks of
+its earlier process. Enabling all of the maintenance was wrong too. When the last members of 0.4.0 were killed, their eviction started version 6 and at the same moment ended the time for a takeover, so
+`RollingUpgradeTest` failed at that step. That time now starts with the version. `VersionChangeTest` has both cases.

@@ -28,6 +28,12 @@ The store's caches and its counts of entries are outside this test, which uses t
 The product pays one call of a constant predicate at each point. Each statement draws its own probability for each fallback, often zero: with one rate for all,
 a cache miss would move nearly every statement to a worker before any other point on the event loop, and a forced spill would always hide a later abandonment.
 
+## Locks and verdicts
+
+Equal answers did not show that [a cache miss dropped a lock](bugs/uncached-parent-gets-no-reference-lock.md). `ForcedFallbackLockTest` therefore forces only the fallbacks that keep the access path, probes every row
+with `NOWAIT` from a second connection, and compares the outcome of the commit after a concurrent deletion. Before the fix it found 9 differences in 100 transactions. One node has no concurrent writesets, so
+`LargeWritesetVerdictTest` forces the path of large writesets at the certifier instead.
+
 ## Results
 
 - With the fix of that loss reverted, 5 of the 50 tests fail, among them a script and a generated upsert.

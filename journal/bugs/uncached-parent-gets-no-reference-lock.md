@@ -10,4 +10,4 @@ For the same reason an uncached absent parent gave 1452 without waiting for its 
 ## Fix
 
 A move to a worker discards the execution, as a restart does (`StatementControl.discardExecution`). A discarded execution also forgets its references in `ParentLocks`, which made the next one defer a parent lock.
-`ForcedFallbackLockTest` compares the locks and verdicts of generated transactions with and without forced cache misses, thread changes and restarts.
+`ForcedFallbackLockTest` compares the locks and verdicts of generated transactions with and without forced cache misses, thread changes and restarts. It also has the absent parent, and `HotCounterTest` the delta.

@@ -94,7 +94,8 @@ final class HolderMonitor {
         }
     }
 
-    void recordProgress(long nowNanos, long appliedSeqno, boolean hasLocks) {
+    /** The time for a takeover runs only while {@code areLocksMovable}. */
+    void recordProgress(long nowNanos, long appliedSeqno, boolean areLocksMovable) {
         localProgress.add(new Progress(nowNanos, appliedSeqno));
         while (nowNanos - localProgress.element().timeNanos() >= TIMEOUT_NANOS) {
             overdueSeqno = localProgress.remove().seqno();
@@ -107,7 +108,7 @@ final class HolderMonitor {
             // This node may be the one that was paused or cut off, so the silence says nothing about the others.
             lastIsolationNanos = nowNanos;
         }
-        if (!hasLocks) {
+        if (!areLocksMovable) {
             excusedTimerNanos = takeoverTimer.getTimeNanos();
         }
     }

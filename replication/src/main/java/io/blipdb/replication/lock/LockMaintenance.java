@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.group.Group;
+import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,12 +44,14 @@ final class LockMaintenance {
     /** Runs while the node is in the primary component. For {@code awaitsStatements}, see {@link SingleStatementWaits}. */
     void onTick(
             long nowNanos,
-            long appliedSeqno,
+            AppliedState appliedState,
             boolean hasQueuedOwner,
             boolean awaitsStatements,
             CompletionBatch completions) {
         takeoverTimer.advanceClock(nowNanos);
-        monitor.recordProgress(nowNanos, appliedSeqno, !table.isEmpty());
+        // The sessions of an evicted member cannot move here before this node's cluster version starts.
+        monitor.recordProgress(
+                nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty() && appliedState.hasCurrentVersion());
         releaseUnmovedLocks(completions);
         sendMaintenanceCommands(hasQueuedOwner, awaitsStatements, nowNanos);
     }

@@ -607,12 +607,7 @@ public final class LockManager {
             boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
             statementWaits.completeEndedWaits(nowNanos, completions);
             if (isPrimary) {
-                maintenance.onTick(
-                        nowNanos,
-                        appliedState.getAppliedSeqno(),
-                        hasQueuedOwner,
-                        statementWaits.hasWaits(),
-                        completions);
+                maintenance.onTick(nowNanos, appliedState, hasQueuedOwner, statementWaits.hasWaits(), completions);
             }
         });
         if (isPrimary) {

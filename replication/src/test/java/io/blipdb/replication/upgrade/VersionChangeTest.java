@@ -164,6 +164,24 @@ class VersionChangeTest extends ClusterFixture {
         assertThat(readLocalValue(1)).as("a row that is locked since version 5").isEqualTo(11);
     }
 
+    @Test
+    void timeForTheTakeoverOfALockOfVersion5StartsAtTheVersionChange() {
+        cluster.changeClusterVersion(VersionRange.VERSION_5);
+        cluster.getNode(OLD_NODE_ID).getGroup().setDelivering(false);
+        appendEntry(OLD_NODE_ID, LockEntries.encodeAcquisitions(Map.of(OWNER_ID, List.of(createLockingRead(1))), 1));
+        cluster.getNode(OLD_NODE_ID).crash();
+        cluster.advanceTime(Duration.ofSeconds(10));
+        cluster.setInView(OLD_NODE_ID, false);
+        cluster.changeClusterVersion(VersionRange.CURRENT_VERSION);
+
+        CompletableFuture<Void> waiter = startLockingRead(1);
+
+        cluster.advanceTime(Duration.ofSeconds(9));
+        assertThat(waiter).isNotDone();
+        cluster.advanceTime(Duration.ofSeconds(2));
+        assertThat(waiter).isCompleted();
+    }
+
     private static Access createLockingRead(int id) {
         return Access.ofKey(AccessKind.EXCLUSIVE, createKey(id), FIRST_COLUMN);
     }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A single in-memory node in the test's process, on a free loopback port and with an empty root password. */
 final class EmbeddedServer implements AutoCloseable {
     private final Closer closer = Closer.create();
+    private final TransactionManager manager;
     private final SqlEngine engine;
     private final int port;
 
@@ -46,7 +47,7 @@ final class EmbeddedServer implements AutoCloseable {
         Store store = layers == null ? new MemoryStore() : layers.decorateStore(new MemoryStore());
         StandaloneReplica replica = StandaloneReplica.open(store, new RowDeltaEvaluator());
         closer.register(replica::close);
-        TransactionManager manager = managerDecorator.apply(replica.getTransactionManager());
+        manager = managerDecorator.apply(replica.getTransactionManager());
         engine = new SqlEngine(
                 layers == null ? manager : layers.decorateManager(manager),
                 new SqlEngineOptions("embedded", "", 2, Duration.ofDays(1), spillDirectory),
@@ -72,6 +73,10 @@ final class EmbeddedServer implements AutoCloseable {
 
     long getBatchedQueryCount() {
         return Long.parseLong(engine.getStatusVariables().get("blipdb_batched_queries"));
+    }
+
+    boolean hasLockWait() {
+        return !manager.listLockWaits(1).isEmpty();
     }
 
     int getPort() {

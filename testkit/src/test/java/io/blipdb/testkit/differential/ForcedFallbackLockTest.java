@@ -7,9 +7,15 @@ import io.blipdb.sql.executor.Fallback;
 import io.blipdb.testkit.differential.FallbackSchedule.Interruption;
 import io.blipdb.testkit.differential.Outcome.Detail;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +89,35 @@ class ForcedFallbackLockTest {
             probes.assertNoDifference(directory.resolve("probes.sql"));
             assertThat(probes.getErrorCount()).as("the locked rows").isGreaterThan(100);
             assertThat(schedule.getForcedCounts().elementSet()).containsAll(FORCED_FALLBACKS);
+        }
+    }
+
+    @Test
+    void childWaitsForTheInsertOfItsParent() throws Exception {
+        String url = "jdbc:mysql://127.0.0.1:" + testedServer.getPort() + "/shop";
+        try (ServerPair servers = ServerPair.ofBlipDbServers(referenceServer.getPort(), testedServer.getPort())) {
+            createSchema(servers);
+        }
+        try (Connection parentConnection = DriverManager.getConnection(url, "root", "");
+                Connection childConnection = DriverManager.getConnection(url, "root", "");
+                Statement parent = parentConnection.createStatement();
+                Statement child = childConnection.createStatement();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            childConnection.setAutoCommit(false);
+            for (int id = 0; id < 100; id++) {
+                parent.execute("BEGIN");
+                parent.execute("INSERT INTO event (id) VALUES (" + id + ")");
+                String childSql = "INSERT INTO booking VALUES (%d, %d, NULL)".formatted(id, id);
+
+                Future<Integer> insert = executor.submit(() -> child.executeUpdate(childSql));
+                while (!insert.isDone() && !testedServer.hasLockWait()) {
+                    Thread.sleep(1);
+                }
+                parent.execute("COMMIT");
+
+                assertThat(insert.get()).isOne();
+                childConnection.commit();
+            }
         }
     }
 

@@ -341,6 +341,28 @@ class HotCounterTest {
         cluster.executeScript(first, "BEGIN; SELECT id FROM d.stock WHERE id = 2 FOR UPDATE NOWAIT");
     }
 
+    /** The scan exceeds the row budget of the event loop, so the sale is executed again on a worker. */
+    @Test
+    void saleThatMovesToAWorkerStaysADelta() {
+        cluster.executeStatement(first, "ROLLBACK");
+        cluster.executeStatement(first, """
+                CREATE FUNCTION d.sell(row_count INT) RETURNS INT BEGIN
+                    %s;
+                    RETURN (WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < row_count)
+                        SELECT COUNT(*) FROM s, s AS t WHERE s.n + t.n > 0);
+                END""".formatted(formatSale(1)));
+        String sql = "UPDATE d.wallet SET note = d.sell(%d) WHERE id = 1";
+        cluster.executeScript(second, "ROLLBACK; BEGIN; " + formatSale(1));
+        // The first execution plans the statements on a worker.
+        cluster.executeScript(first, "SET innodb_lock_wait_timeout = 1; BEGIN; " + sql.formatted(1) + "; ROLLBACK");
+
+        cluster.executeScript(first, "BEGIN; " + sql.formatted(300));
+
+        cluster.executeScript(second, "COMMIT");
+        cluster.executeScript(first, "COMMIT");
+        assertRemaining("1");
+    }
+
     /** It waits as a delta. Once too few units remain for that, it is an ordinary update. */
     @Test
     void clampedSaleDoesNotPassTheBuyerWhoseUnitItWouldTake() {

@@ -200,7 +200,8 @@ class RollingUpgradeTest {
         upgradeNode(minority.getFirst());
         LocalNode last = minority.getLast();
         last.start();
-        Operator.waitForLogMessage(last, "needs 6; upgrade the earlier release");
+        Operator.waitForLogMessage(
+                last, "supports cluster version 6, and member id 4 needs 5; upgrade the earlier release");
         last.stop();
         executeSql(majority.getFirst(), "CREATE TABLE shop.poster (image LONGBLOB)");
         for (int index = 0; index < 100; index++) {
