@@ -1,5 +1,6 @@
 package io.blipdb.server.archive;
 
+import io.blipdb.server.backup.ParallelTasks.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,20 +18,14 @@ public interface Archive {
 
     Limits getLimits();
 
-    /** Throws if an empty listing would not prove that the archive is empty. */
-    void checkAvailable() throws IOException;
+    /** Returns the cluster's current history, for writing. Throws unless the storage is available. */
+    ArchiveHistory openHistory(long clusterId) throws IOException;
 
     boolean hasCluster(long clusterId) throws IOException;
 
-    /** Returns at least the files of the cluster that have {@code extension}, in any order. */
-    List<ArchiveFile> listFiles(long clusterId, String extension) throws IOException;
+    /** Passes at least the files of the cluster that have {@code extension}, in the order of their names. */
+    void scanFiles(long clusterId, String extension, Task<ArchiveFile> task) throws IOException;
 
-    /** Replaces any file with that {@code name}. */
-    RecordWriter createFile(long clusterId, String name) throws IOException;
-
-    /** Moves the cluster's files of all members to another archive, and returns that. */
-    Archive abandonHistory(long clusterId) throws IOException;
-
-    /** Returns the results of {@link #abandonHistory}. Some may lack the cluster. */
+    /** Returns the results of {@link ArchiveHistory#abandonFiles}. Some may lack the cluster. */
     List<Archive> listAbandonedArchives(long clusterId) throws IOException;
 }

@@ -6,6 +6,8 @@ import java.io.IOException;
 public interface ArchiveFile {
     String getName();
 
+    long readSizeBytes() throws IOException;
+
     RecordReader openReader() throws IOException;
 
     /** Returns the freed bytes. */

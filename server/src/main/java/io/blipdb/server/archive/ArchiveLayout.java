@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.io.Files.getFileExtension;
 
 import io.blipdb.group.log.LogEntry;
+import io.blipdb.server.backup.ParallelTasks.Task;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,25 +39,37 @@ final class ArchiveLayout {
                 formatClusterId(clusterId));
     }
 
-    static RecordWriter createFile(Archive archive, long clusterId, long number, int memberId, String suffix)
+    static RecordWriter createFile(ArchiveHistory history, long number, int memberId, String suffix)
             throws IOException {
-        return archive.createFile(clusterId, "%019d-%d%s".formatted(number, memberId, suffix));
+        return history.createFile("%019d".formatted(number) + formatMemberSuffix(memberId, suffix));
+    }
+
+    /** Passes the files whose names end in {@code suffix}, ordered by their number. There may be millions of entry files. */
+    static void scanFiles(Archive archive, long clusterId, String suffix, Task<ArchiveFile> task) throws IOException {
+        Pattern pattern = Pattern.compile("\\d{" + NUMBER_LENGTH + "}(-\\d+)?" + Pattern.quote(suffix));
+        archive.scanFiles(clusterId, getFileExtension(suffix), file -> {
+            if (pattern.matcher(file.getName()).matches()) {
+                task.processItem(file);
+            }
+        });
     }
 
     /** Returns the files of all {@code archives} whose names end in {@code suffix}, ordered by their number. */
     static List<ArchiveFile> listFiles(List<Archive> archives, long clusterId, String suffix) throws IOException {
-        Pattern pattern = Pattern.compile("\\d{" + NUMBER_LENGTH + "}(-\\d+)?" + Pattern.quote(suffix));
         List<ArchiveFile> files = new ArrayList<>();
         for (Archive archive : archives) {
-            files.addAll(archive.listFiles(clusterId, getFileExtension(suffix)));
+            scanFiles(archive, clusterId, suffix, files::add);
         }
-        files.removeIf(file -> !pattern.matcher(file.getName()).matches());
         files.sort(Comparator.comparingLong(ArchiveLayout::parseNumber));
         return files;
     }
 
     static long parseNumber(ArchiveFile file) {
         return Long.parseLong(file.getName(), 0, NUMBER_LENGTH, 10);
+    }
+
+    static String formatMemberSuffix(int memberId, String suffix) {
+        return "-" + memberId + suffix;
     }
 
     /** Returns the part of the name that the files of one member and kind share. */

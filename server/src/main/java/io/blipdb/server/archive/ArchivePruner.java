@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
@@ -14,19 +17,34 @@ import java.util.stream.Collectors;
  * where it ends, so each member's newest file stays, and the members may keep archiving meanwhile.
  */
 public final class ArchivePruner {
+    private static final int BATCH_FILE_COUNT = 1000;
+
     private ArchivePruner() {}
 
     /** Keeps what follows {@code resumeSeqno}, the backup's position in the log. Returns the deleted bytes. */
     public static long pruneArchive(Archive archive, long clusterId, long resumeSeqno) throws IOException {
         ArchiveLayout.checkCluster(archive, clusterId);
-        List<ArchiveFile> obsoleteFiles = new ArrayList<>();
-        for (List<ArchiveFile> files : listFilesByMember(archive, clusterId, ArchiveLayout.ENTRIES_SUFFIX)) {
-            int index = files.size() - 1;
-            while (index > 0 && !startsBeforeResumption(files.get(index), resumeSeqno)) {
-                index--;
+        Map<String, Long> firstKeptNumbers = new HashMap<>();
+        for (Deque<ArchiveFile> files :
+                NewestFiles.findFiles(archive, clusterId, resumeSeqno + 1).values()) {
+            for (ArchiveFile file : files) {
+                if (startsBeforeResumption(file, resumeSeqno)) {
+                    firstKeptNumbers.put(ArchiveLayout.getMemberSuffix(file), ArchiveLayout.parseNumber(file));
+                    break;
+                }
             }
-            obsoleteFiles.addAll(files.subList(0, index));
         }
+        List<ArchiveFile> obsoleteFiles = new ArrayList<>();
+        LongAdder deletedBytes = new LongAdder();
+        ArchiveLayout.scanFiles(archive, clusterId, ArchiveLayout.ENTRIES_SUFFIX, file -> {
+            if (ArchiveLayout.parseNumber(file)
+                    < firstKeptNumbers.getOrDefault(ArchiveLayout.getMemberSuffix(file), 0L)) {
+                obsoleteFiles.add(file);
+            }
+            if (obsoleteFiles.size() == BATCH_FILE_COUNT) {
+                deleteFiles(obsoleteFiles, deletedBytes);
+            }
+        });
         for (List<ArchiveFile> files : listFilesByMember(archive, clusterId, ArchiveLayout.TIMES_SUFFIX)) {
             // Their names come from the clock, so after a jump a successor proves nothing about a file's own marks.
             boolean precedesResumption = false;
@@ -41,9 +59,14 @@ public final class ArchivePruner {
         ArchiveLayout.listFiles(List.of(archive), clusterId, ArchiveLayout.GAP_SUFFIX).stream()
                 .filter(file -> ArchiveLayout.parseNumber(file) <= resumeSeqno)
                 .forEach(obsoleteFiles::add);
-        LongAdder deletedBytes = new LongAdder();
-        ParallelTasks.processAll(obsoleteFiles, file -> deletedBytes.add(file.delete()));
+        deleteFiles(obsoleteFiles, deletedBytes);
         return deletedBytes.sum();
+    }
+
+    /** Empties {@code files}. */
+    private static void deleteFiles(List<ArchiveFile> files, LongAdder deletedBytes) throws IOException {
+        ParallelTasks.processAll(files, file -> deletedBytes.add(file.delete()));
+        files.clear();
     }
 
     private static Collection<List<ArchiveFile>> listFilesByMember(Archive archive, long clusterId, String suffix)
@@ -54,9 +77,6 @@ public final class ArchivePruner {
     }
 
     private static boolean startsBeforeResumption(ArchiveFile file, long resumeSeqno) throws IOException {
-        if (ArchiveLayout.parseNumber(file) > resumeSeqno + 1) {
-            return false;
-        }
         try (var reader = file.openReader()) {
             ByteBuffer record = reader.readRecord();
             return record != null && ArchiveLayout.decodeEntry(record).seqno() <= resumeSeqno + 1;

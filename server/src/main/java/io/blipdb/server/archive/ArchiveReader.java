@@ -39,10 +39,21 @@ public final class ArchiveReader {
     /** Passes the entries from {@code firstSeqno} through {@code lastSeqno} in order, or throws at a missing one. */
     public void readEntries(long firstSeqno, long lastSeqno, Consumer<LogEntry> consumer) throws IOException {
         NavigableMap<Long, Deque<ArchiveFile>> unreadFiles = new TreeMap<>();
-        for (ArchiveFile file : ArchiveLayout.listFiles(archives, clusterId, ArchiveLayout.ENTRIES_SUFFIX)) {
-            unreadFiles
-                    .computeIfAbsent(ArchiveLayout.parseNumber(file), _ -> new ArrayDeque<>())
-                    .add(file);
+        Consumer<ArchiveFile> addFile = file -> unreadFiles
+                .computeIfAbsent(ArchiveLayout.parseNumber(file), _ -> new ArrayDeque<>(1))
+                .add(file);
+        for (Archive archive : archives) {
+            var earlierFiles = new NewestFiles();
+            ArchiveLayout.scanFiles(archive, clusterId, ArchiveLayout.ENTRIES_SUFFIX, file -> {
+                long number = ArchiveLayout.parseNumber(file);
+                if (number <= firstSeqno) {
+                    earlierFiles.addFile(file);
+                } else if (number <= lastSeqno || unreadFiles.higherKey(lastSeqno) == null) {
+                    // One file after the range tells a gap from the end of the archive.
+                    addFile.accept(file);
+                }
+            });
+            earlierFiles.getFilesByMember().values().forEach(files -> files.forEach(addFile));
         }
         long nextSeqno = firstSeqno;
         String damage = "";

@@ -76,7 +76,7 @@ public final class BacklogGuard implements Closeable {
                 .readContent()
                 .filter(content -> !content.archiverIds().isEmpty())
                 .ifPresent(content ->
-                        runtime.retainUnarchived(content.coveredSeqno() + 1).join());
+                        runtime.retainUnarchived(content.coveredSeqno()).join());
     }
 
     public static BacklogGuard start(GroupRuntime runtime, Replica replica, Path dataDirectory, boolean isArchiving)
@@ -120,7 +120,7 @@ public final class BacklogGuard implements Closeable {
         }
         long firstSeqno =
                 coverage.listHolderIds(status, seqno).isEmpty() ? coverage.findContinuationSeqno(status, seqno) : seqno;
-        if (firstSeqno >= localEntries.getFirst().seqno()) {
+        if (!localEntries.isEmpty() && firstSeqno >= localEntries.getFirst().seqno()) {
             return localEntries;
         }
         for (int memberId : coverage.listHolderIds(status, firstSeqno)) {
@@ -163,10 +163,11 @@ public final class BacklogGuard implements Closeable {
     }
 
     private Report exchangeReports(GroupStatus status) {
-        // A replica only obeys the members' reports.
+        // A replica only obeys the members' reports. An archiver compares its last entry with the log, so that one
+        // stays.
         Report report = coverage.updateLocalStatus(
                 status,
-                runtime.retainUnarchived(isMember() ? coverage.getUnarchivedSeqno() : Long.MAX_VALUE)
+                runtime.retainUnarchived(isMember() ? coverage.getUnarchivedSeqno() - 1 : Long.MAX_VALUE)
                         .join());
         for (MemberStatus member : status.listAllNodes()) {
             if (isMember()

@@ -13,9 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,15 +69,9 @@ public record BackupHistory(BackupPosition position) {
 
     private @Nullable LogEntry findEntry(Archive archive) throws IOException {
         long seqno = position.seqno();
-        Map<String, ArchiveFile> filesByMember = new TreeMap<>();
-        for (ArchiveFile file :
-                ArchiveLayout.listFiles(List.of(archive), position.clusterId(), ArchiveLayout.ENTRIES_SUFFIX)) {
-            if (ArchiveLayout.parseNumber(file) <= seqno) {
-                filesByMember.put(ArchiveLayout.getMemberSuffix(file), file);
-            }
-        }
-        for (ArchiveFile file : filesByMember.values()) {
-            try (var reader = file.openReader()) {
+        for (Deque<ArchiveFile> files :
+                NewestFiles.findFiles(archive, position.clusterId(), seqno).values()) {
+            try (var reader = files.getFirst().openReader()) {
                 for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
                     LogEntry entry = ArchiveLayout.decodeEntry(record);
                     if (entry.seqno() == seqno) {

@@ -1,12 +1,14 @@
 package io.blipdb.server.archive;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.protocol.ProtocolGroup;
 import io.blipdb.group.runtime.GroupRuntime;
+import io.blipdb.server.archive.HistoryVerifier.ResumePosition;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,20 +20,27 @@ final class EntryArchiver extends ArchiveTask {
     private final GroupRuntime runtime;
     private final ProtocolGroup group;
     private final BacklogGuard guard;
+    private final MemberLogs logs;
+    private final HistoryVerifier verifier;
     private boolean hasBacklog;
-    private long clusterId;
     private long nextSeqno;
-    private long awaitedSeqno;
     private long recordedGapSeqno;
     private volatile long archivedSeqno;
     private volatile long lastMissingSeqno;
 
-    EntryArchiver(Archive archive, GroupRuntime runtime, BacklogGuard guard) {
-        super(archive.getLimits().syncInterval(), archive.getLimits().maxFileBytes());
+    EntryArchiver(
+            Archive archive,
+            AtomicReference<@Nullable ArchiveHistory> verifiedHistory,
+            GroupRuntime runtime,
+            BacklogGuard guard) {
+        super(archive.getLimits().syncInterval(), archive.getLimits().maxFileBytes(), verifiedHistory);
         this.archive = archive;
         this.runtime = runtime;
         this.guard = guard;
         this.group = runtime.getGroup();
+        Runnable pollDelay = () -> Uninterruptibles.sleepUninterruptibly(HistoryVerifier.POLL_INTERVAL);
+        logs = new MemberLogs(group, guard, pollDelay);
+        verifier = new HistoryVerifier(archive, group.getLocalMemberId(), logs, pollDelay, this::reportGap);
     }
 
     long getArchivedSeqno() {
@@ -49,24 +58,16 @@ final class EntryArchiver extends ArchiveTask {
     }
 
     private boolean appendEntries() throws IOException {
-        if (nextSeqno == 0) {
+        ArchiveHistory history = selectHistory();
+        if (history == null) {
             if (!group.getStatus().primary()) {
                 return false;
             }
-            // A volume that is not mounted must not pass for an empty archive, which would hide a gap.
-            archive.checkAvailable();
-            clusterId = group.getStatus().clusterId();
-            findResumePosition();
+            publishHistory(findResumePosition());
+            return true;
         }
         int batchBytes = archive.getLimits().batchBytes();
-        List<LogEntry> entries = group.readCommitted(nextSeqno, batchBytes).join();
-        if (!entries.isEmpty() && entries.getFirst().seqno() != nextSeqno) {
-            entries = guard.readMissingEntries(nextSeqno, entries);
-            if (entries.isEmpty() && awaitedSeqno != nextSeqno) {
-                awaitedSeqno = nextSeqno;
-                LOGGER.warn("The archive waits for seqno {} from another member's log; start all members", nextSeqno);
-            }
-        }
+        List<LogEntry> entries = logs.readEntries(nextSeqno, batchBytes);
         if (entries.isEmpty()) {
             return false;
         }
@@ -81,12 +82,12 @@ final class EntryArchiver extends ArchiveTask {
                         "The archive starts at seqno {}, so it extends no earlier backup",
                         entries.getFirst().seqno());
             }
-            lastMissingSeqno = Math.max(lastMissingSeqno, entries.getFirst().seqno() - 1);
+            reportGap(entries.getFirst().seqno() - 1);
             nextSeqno = entries.getFirst().seqno();
             closeFile();
         }
-        recordGap();
-        RecordWriter writer = getWriter();
+        recordGap(history);
+        RecordWriter writer = getWriter(history);
         long sizeBytes = 0;
         for (LogEntry entry : entries) {
             writer.appendRecord(ArchiveLayout.encodeEntry(entry));
@@ -95,84 +96,51 @@ final class EntryArchiver extends ArchiveTask {
         syncFile(writer);
         archivedSeqno = entries.getLast().seqno();
         nextSeqno = entries.getLast().seqno() + 1;
-        runtime.retainBacklog(nextSeqno);
+        // The next start compares the last archived entry with the log.
+        runtime.retainBacklog(archivedSeqno);
         guard.recordArchivedSeqno(archivedSeqno);
         // A read also ends at the end of a log segment, so a short one does not prove that there is no backlog.
         return sizeBytes >= batchBytes / 2 || group.getStatus().committedSeqno() - archivedSeqno > entries.size();
     }
 
     @Override
-    RecordWriter createFile() throws IOException {
-        return ArchiveLayout.createFile(
-                archive, clusterId, nextSeqno, group.getLocalMemberId(), ArchiveLayout.ENTRIES_SUFFIX);
+    RecordWriter createFile(ArchiveHistory history) throws IOException {
+        return ArchiveLayout.createFile(history, nextSeqno, group.getLocalMemberId(), ArchiveLayout.ENTRIES_SUFFIX);
     }
 
-    private void findResumePosition() throws IOException {
-        long lastSeqno = findLastArchivedSeqno();
-        recordedGapSeqno = listFiles(ArchiveLayout.GAP_SUFFIX).stream()
-                .mapToLong(ArchiveLayout::parseNumber)
-                .max()
-                .orElse(0);
-        lastMissingSeqno = Math.max(lastMissingSeqno, recordedGapSeqno);
-        archivedSeqno = lastSeqno;
-        nextSeqno = lastSeqno + 1;
-        guard.recordArchivedSeqno(lastSeqno);
-    }
-
-    /** Starts the archive anew if its last entry is not in the cluster's history. */
-    private long findLastArchivedSeqno() throws IOException {
-        List<ArchiveFile> files = listFiles(ArchiveLayout.ENTRIES_SUFFIX);
-        LogEntry lastEntry = null;
-        for (int index = files.size() - 1; index >= 0 && lastEntry == null; index--) {
-            try (var reader = files.get(index).openReader()) {
-                for (ByteBuffer record = reader.readRecord(); record != null; record = reader.readRecord()) {
-                    lastEntry = ArchiveLayout.decodeEntry(record);
-                }
-            }
+    /** Replaces all that is known of the archive by what it holds now. */
+    private ArchiveHistory findResumePosition() throws IOException {
+        archivedSeqno = 0;
+        runtime.retainBacklog(0);
+        if (lastMissingSeqno == recordedGapSeqno) {
+            lastMissingSeqno = 0;
         }
-        if (lastEntry != null && isAbandoned(lastEntry)) {
-            moveAbandonedHistory(lastEntry.seqno());
-            return 0;
-        }
-        return lastEntry == null ? 0 : lastEntry.seqno();
+        recordedGapSeqno = 0;
+        long clusterId = group.getStatus().clusterId();
+        ResumePosition position = verifier.findResumePosition(clusterId);
+        String gapSuffix = ArchiveLayout.formatMemberSuffix(group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX);
+        ArchiveLayout.scanFiles(
+                archive, clusterId, gapSuffix, file -> recordedGapSeqno = ArchiveLayout.parseNumber(file));
+        reportGap(recordedGapSeqno);
+        archivedSeqno = position.lastSeqno();
+        nextSeqno = position.lastSeqno() + 1;
+        runtime.retainBacklog(position.lastSeqno());
+        guard.recordArchivedSeqno(position.lastSeqno());
+        return position.history();
     }
 
-    /** The view that made this process primary follows everything that an earlier one has archived in this history. */
-    private boolean isAbandoned(LogEntry archived) {
-        List<LogEntry> entries = group.readCommitted(archived.seqno(), 1).join();
-        if (entries.isEmpty()) {
-            // The log is also empty after a full copy.
-            return group.getStatus().committedSeqno() < archived.seqno();
-        }
-        LogEntry logged = entries.getFirst();
-        return logged.seqno() == archived.seqno()
-                ? logged.epoch() != archived.epoch() || !Arrays.equals(logged.payload(), archived.payload())
-                : logged.epoch() < archived.epoch();
+    private void reportGap(long seqno) {
+        lastMissingSeqno = Math.max(lastMissingSeqno, seqno);
     }
 
-    /** Moves the files of all members, since a restore would fill in from any of them. */
-    private void moveAbandonedHistory(long lastSeqno) throws IOException {
-        Archive abandonedArchive = archive.abandonHistory(clusterId);
-        lastMissingSeqno = group.getStatus().appliedSeqno();
-        LOGGER.error(
-                "The archived seqno {} is not in the cluster's history, so the cluster was rolled back. The earlier"
-                        + " archive is now {}, for the backups of that history; take a new backup",
-                lastSeqno,
-                abandonedArchive);
-    }
-
-    private void recordGap() throws IOException {
+    private void recordGap(ArchiveHistory history) throws IOException {
         long seqno = lastMissingSeqno;
         if (seqno > recordedGapSeqno) {
-            try (RecordWriter marker = ArchiveLayout.createFile(
-                    archive, clusterId, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)) {
+            try (RecordWriter marker =
+                    ArchiveLayout.createFile(history, seqno, group.getLocalMemberId(), ArchiveLayout.GAP_SUFFIX)) {
                 marker.syncFile();
             }
             recordedGapSeqno = seqno;
         }
-    }
-
-    private List<ArchiveFile> listFiles(String suffix) throws IOException {
-        return ArchiveLayout.listFiles(List.of(archive), clusterId, "-" + group.getLocalMemberId() + suffix);
     }
 }

@@ -4,18 +4,16 @@ import io.blipdb.storage.Directories;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Appends to a local file. */
 final class FileRecordWriter extends RecordWriter {
-    private final Path path;
+    private final FileIdentity identity;
     private final FileOutputStream file;
 
-    private FileRecordWriter(Path path, FileOutputStream file) {
+    private FileRecordWriter(FileIdentity identity, FileOutputStream file) {
         super(new BufferedOutputStream(file, 1 << 16));
-        this.path = path;
+        this.identity = identity;
         this.file = file;
     }
 
@@ -24,19 +22,17 @@ final class FileRecordWriter extends RecordWriter {
         var file = new FileOutputStream(path.toFile());
         try {
             Directories.syncPath(path.resolveSibling(""));
-        } catch (RuntimeException failure) {
+            return new FileRecordWriter(FileIdentity.readIdentity(path), file);
+        } catch (IOException | RuntimeException failure) {
             file.close();
             throw failure;
         }
-        return new FileRecordWriter(path, file);
     }
 
     @Override
     void syncOutput() throws IOException {
         file.getFD().sync();
-        if (!Files.exists(path)) {
-            throw new NoSuchFileException(path.toString(), null, "deleted while it was written; take a new backup");
-        }
+        identity.checkUnchanged();
     }
 
     @Override

@@ -6,6 +6,8 @@ import io.blipdb.replication.TransactionManager;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that archive the log of one node. */
 public final class LogArchiver implements Closeable {
@@ -16,8 +18,9 @@ public final class LogArchiver implements Closeable {
     private final List<Thread> threads;
 
     public LogArchiver(Archive archive, GroupRuntime runtime, TransactionManager transactions, BacklogGuard guard) {
-        entries = new EntryArchiver(archive, runtime, guard);
-        times = new TimeArchiver(archive, runtime.getGroup(), transactions);
+        var verifiedHistory = new AtomicReference<@Nullable ArchiveHistory>();
+        entries = new EntryArchiver(archive, verifiedHistory, runtime, guard);
+        times = new TimeArchiver(archive.getLimits(), verifiedHistory, runtime.getGroup(), transactions);
         threads = List.of(
                 Thread.ofPlatform().name("archive-entries").daemon().start(entries),
                 Thread.ofPlatform().name("archive-times").daemon().start(times));

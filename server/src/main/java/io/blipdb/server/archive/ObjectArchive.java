@@ -4,12 +4,12 @@ import static com.google.common.io.Files.getFileExtension;
 
 import io.blipdb.server.backup.EncryptedObjects;
 import io.blipdb.server.backup.ObjectStore;
+import io.blipdb.server.backup.ParallelTasks.Task;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +19,41 @@ import org.jspecify.annotations.Nullable;
  * is their number. Thread-safe.
  */
 public final class ObjectArchive implements Archive {
+    private final class ObjectHistory implements ArchiveHistory {
+        private final EncryptedObjects encrypted;
+        private final long clusterId;
+        private final int number;
+
+        ObjectHistory(long clusterId) throws IOException {
+            this.clusterId = clusterId;
+            encrypted = openObjects(true);
+            number = findHistoryNumber(clusterId);
+        }
+
+        @Override
+        public void checkCurrent() throws IOException {
+            // Without its header, no object of the prefix can be decrypted.
+            if (!encrypted.isHeaderUnchanged()) {
+                throw new ArchiveChangedException("the header object of " + store + " was deleted or replaced");
+            }
+            if (store.readObject(getMarkerPrefix(clusterId) + number).isPresent()) {
+                throw new ArchiveChangedException("history %d of %s was abandoned".formatted(number, store));
+            }
+        }
+
+        @Override
+        public RecordWriter createFile(String name) {
+            return ObjectFile.createFile(
+                    encrypted, getHistoryPrefix(clusterId, number) + getFileExtension(name) + "/" + name, this);
+        }
+
+        @Override
+        public Archive abandonFiles() throws IOException {
+            store.writeObject(getMarkerPrefix(clusterId) + number, new byte[0]);
+            return new ObjectArchive(store, passphrase, OptionalInt.of(number));
+        }
+    }
+
     /** Opening with a wrong passphrase takes as much time and memory as with the right one. */
     private static final Duration REFUSAL_DURATION = Duration.ofSeconds(30);
 
@@ -43,41 +78,32 @@ public final class ObjectArchive implements Archive {
     }
 
     @Override
-    public void checkAvailable() throws IOException {
-        openObjects(true);
+    public ArchiveHistory openHistory(long clusterId) throws IOException {
+        return new ObjectHistory(clusterId);
     }
 
     @Override
     public boolean hasCluster(long clusterId) throws IOException {
-        String prefix = findHistoryPrefix(clusterId);
-        return !store.listObjects(prefix + getFileExtension(ArchiveLayout.TIMES_SUFFIX))
-                        .isEmpty()
-                || !store.listObjects(prefix).isEmpty();
+        return store.hasObjects(getHistoryPrefix(clusterId, findHistoryNumber(clusterId)));
     }
 
     @Override
-    public List<ArchiveFile> listFiles(long clusterId, String extension) throws IOException {
+    public void scanFiles(long clusterId, String extension, Task<ArchiveFile> task) throws IOException {
         EncryptedObjects encrypted = openObjects(false);
-        Map<String, ArchiveFile> filesByKey = new HashMap<>();
-        for (String versionKey : store.listObjects(findHistoryPrefix(clusterId) + extension + "/")
-                .keySet()) {
-            ObjectFile file = ObjectFile.ofVersion(encrypted, versionKey);
-            filesByKey.put(file.key(), file);
+        // The versions of a file are adjacent, and the longest is the last.
+        var previousVersion = new AtomicReference<@Nullable ObjectFile>();
+        store.scanObjects(getHistoryPrefix(clusterId, findHistoryNumber(clusterId)) + extension + "/", (key, _) -> {
+            var version = new ObjectFile(encrypted, key);
+            ObjectFile previous = previousVersion.getAndSet(version);
+            if (previous != null && !previous.getName().equals(version.getName())) {
+                task.processItem(previous);
+            }
+            return true;
+        });
+        ObjectFile lastVersion = previousVersion.get();
+        if (lastVersion != null) {
+            task.processItem(lastVersion);
         }
-        return List.copyOf(filesByKey.values());
-    }
-
-    @Override
-    public RecordWriter createFile(long clusterId, String name) throws IOException {
-        return ObjectFile.createFile(
-                openObjects(true), findHistoryPrefix(clusterId) + getFileExtension(name) + "/" + name);
-    }
-
-    @Override
-    public Archive abandonHistory(long clusterId) throws IOException {
-        int history = countAbandonedHistories(clusterId);
-        store.writeObject(getMarkerPrefix(clusterId) + history, new byte[0]);
-        return new ObjectArchive(store, passphrase, OptionalInt.of(history));
     }
 
     @Override
@@ -113,9 +139,12 @@ public final class ObjectArchive implements Archive {
         }
     }
 
-    private String findHistoryPrefix(long clusterId) throws IOException {
-        int history = abandonedHistory.isPresent() ? abandonedHistory.getAsInt() : countAbandonedHistories(clusterId);
-        return getClusterPrefix(clusterId) + history + "/";
+    private int findHistoryNumber(long clusterId) throws IOException {
+        return abandonedHistory.isPresent() ? abandonedHistory.getAsInt() : countAbandonedHistories(clusterId);
+    }
+
+    private static String getHistoryPrefix(long clusterId, int number) {
+        return getClusterPrefix(clusterId) + number + "/";
     }
 
     private int countAbandonedHistories(long clusterId) throws IOException {

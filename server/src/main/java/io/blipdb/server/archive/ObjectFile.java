@@ -6,20 +6,19 @@ import io.blipdb.server.backup.ObjectStore.Metadata;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file in object storage. Each sync writes all of it to a new object {@code KEY/SIZE}, and then deletes the previous
- * one. The longest counts, so a delayed request cannot shorten the file.
+ * one. The longest counts, and a writer deletes a version only once it has stored a longer one, so no delayed request
+ * can shorten the file.
  */
-record ObjectFile(EncryptedObjects objects, String key, String listedVersionKey) implements ArchiveFile {
-    static ObjectFile ofVersion(EncryptedObjects objects, String versionKey) {
-        return new ObjectFile(objects, versionKey.substring(0, versionKey.lastIndexOf('/')), versionKey);
-    }
-
-    static RecordWriter createFile(EncryptedObjects objects, String key) throws IOException {
-        new ObjectFile(objects, key, "").delete();
+record ObjectFile(EncryptedObjects objects, String listedVersionKey) implements ArchiveFile {
+    static RecordWriter createFile(EncryptedObjects objects, String key, ArchiveHistory history) {
         var content = new ByteArrayOutputStream();
         return new RecordWriter(content) {
             private @Nullable String previousKey;
@@ -28,8 +27,7 @@ record ObjectFile(EncryptedObjects objects, String key, String listedVersionKey)
             void syncOutput() throws IOException {
                 String versionKey = "%s/%010d".formatted(key, content.size());
                 objects.writeObject(versionKey, content.toByteArray());
-                // Without its header, no object of the prefix can be decrypted.
-                objects.checkHeaderUnchanged();
+                history.checkCurrent();
                 if (previousKey != null && !previousKey.equals(versionKey)) {
                     objects.getStore().deleteObject(previousKey);
                 }
@@ -43,23 +41,33 @@ record ObjectFile(EncryptedObjects objects, String key, String listedVersionKey)
 
     @Override
     public String getName() {
+        String key = getKey();
         return key.substring(key.lastIndexOf('/') + 1);
     }
 
     @Override
+    public long readSizeBytes() {
+        return Long.parseLong(listedVersionKey.substring(getKey().length() + 1));
+    }
+
+    @Override
     public RecordReader openReader() throws IOException {
+        Set<String> unreadableKeys = new HashSet<>();
         String versionKey = listedVersionKey;
         while (true) {
             try {
                 byte[] content = objects.readObject(versionKey);
                 return new RecordReader(new ByteArrayInputStream(content), content.length);
             } catch (DamagedObjectException _) {
-                // A running member may have extended the file since the listing.
-                versionKey = objects.getStore().listObjects(key + "/").higherKey(versionKey);
-                if (versionKey == null) {
+                // Its member may have extended the file since the listing, or have begun to write a damaged one again.
+                unreadableKeys.add(versionKey);
+                NavigableMap<String, Metadata> versions = listVersions();
+                versions.keySet().removeAll(unreadableKeys);
+                if (versions.isEmpty()) {
                     // One byte is no record, so the file reads as damaged and another member's can replace it.
                     return new RecordReader(new ByteArrayInputStream(new byte[1]), 1);
                 }
+                versionKey = versions.lastKey();
             }
         }
     }
@@ -67,8 +75,7 @@ record ObjectFile(EncryptedObjects objects, String key, String listedVersionKey)
     @Override
     public long delete() throws IOException {
         long sizeBytes = 0;
-        for (Map.Entry<String, Metadata> version :
-                objects.getStore().listObjects(key + "/").entrySet()) {
+        for (Map.Entry<String, Metadata> version : listVersions().entrySet()) {
             objects.getStore().deleteObject(version.getKey());
             sizeBytes += version.getValue().sizeBytes();
         }
@@ -78,5 +85,13 @@ record ObjectFile(EncryptedObjects objects, String key, String listedVersionKey)
     @Override
     public String toString() {
         return objects.getStore() + "/" + listedVersionKey;
+    }
+
+    private String getKey() {
+        return listedVersionKey.substring(0, listedVersionKey.lastIndexOf('/'));
+    }
+
+    private NavigableMap<String, Metadata> listVersions() throws IOException {
+        return objects.getStore().listObjects(getKey() + "/");
     }
 }

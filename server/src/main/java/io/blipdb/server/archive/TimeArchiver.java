@@ -1,27 +1,32 @@
 package io.blipdb.server.archive;
 
+import com.google.common.collect.EvictingQueue;
 import io.blipdb.group.Group;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link TimeMark} for each poll, since log entries carry no time. */
 final class TimeArchiver extends ArchiveTask {
     private static final int MAX_FILE_BYTES = 1 << 20;
 
-    private final Archive archive;
+    /** An hour of marks. */
+    private static final int MAX_UNWRITTEN_COUNT = 36_000;
+
     private final Group group;
     private final TransactionManager transactions;
-    private final List<TimeMark> unwrittenMarks = new ArrayList<>();
+    private final Queue<TimeMark> unwrittenMarks = EvictingQueue.create(MAX_UNWRITTEN_COUNT);
     private long fileMillis;
 
-    TimeArchiver(Archive archive, Group group, TransactionManager transactions) {
-        super(
-                archive.getLimits().syncInterval(),
-                Math.min(MAX_FILE_BYTES, archive.getLimits().maxFileBytes()));
-        this.archive = archive;
+    TimeArchiver(
+            Archive.Limits limits,
+            AtomicReference<@Nullable ArchiveHistory> verifiedHistory,
+            Group group,
+            TransactionManager transactions) {
+        super(limits.syncInterval(), Math.min(MAX_FILE_BYTES, limits.maxFileBytes()), verifiedHistory);
         this.group = group;
         this.transactions = transactions;
     }
@@ -36,30 +41,25 @@ final class TimeArchiver extends ArchiveTask {
         }
         unwrittenMarks.add(
                 new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1));
-        if (isSyncDue()) {
-            List<TimeMark> marks = List.copyOf(unwrittenMarks);
-            unwrittenMarks.clear();
-            RecordWriter writer = getWriter();
-            for (TimeMark mark : marks) {
+        ArchiveHistory history = selectHistory();
+        if (history != null && isSyncDue()) {
+            RecordWriter writer = getWriter(history);
+            for (TimeMark mark : unwrittenMarks) {
                 writer.appendRecord(mark.encode());
             }
             syncFile(writer);
+            unwrittenMarks.clear();
             fileMillis = 0;
         }
         return false;
     }
 
     @Override
-    RecordWriter createFile() throws IOException {
+    RecordWriter createFile(ArchiveHistory history) throws IOException {
         // Until a mark is durable the name is reused, so that a full volume collects no empty files.
         if (fileMillis == 0) {
             fileMillis = System.currentTimeMillis();
         }
-        return ArchiveLayout.createFile(
-                archive,
-                group.getStatus().clusterId(),
-                fileMillis,
-                group.getLocalMemberId(),
-                ArchiveLayout.TIMES_SUFFIX);
+        return ArchiveLayout.createFile(history, fileMillis, group.getLocalMemberId(), ArchiveLayout.TIMES_SUFFIX);
     }
 }

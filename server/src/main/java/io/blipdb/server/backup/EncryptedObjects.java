@@ -90,7 +90,7 @@ public final class EncryptedObjects {
         Function<String, byte[]> keysBySalt = salt -> keys.computeIfAbsent(salt, _ -> deriveKey(passphrase, salt));
         if (store.readObject(HEADER_KEY).isEmpty()
                 && BackupCatalog.listNames(store).isEmpty()
-                && store.listObjects(ARCHIVE_PREFIX).isEmpty()) {
+                && !store.hasObjects(ARCHIVE_PREFIX)) {
             String salt = HexFormat.of().formatHex(Random.randBytes(SALT_BYTES));
             String header = "format 1 salt %s check %s\n".formatted(salt, computeCheckValue(keysBySalt.apply(salt)));
             store.writeObjectIfAbsent(HEADER_KEY, header.getBytes(ISO_8859_1));

@@ -12,11 +12,10 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -119,25 +118,25 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public NavigableMap<String, Metadata> listObjects(String keyPrefix) throws IOException {
-        return executeRequest("list", keyPrefix, () -> {
-            NavigableMap<String, Metadata> objects = new TreeMap<>();
-            boolean isComplete = false;
-            for (ListObjectsV2Response page : client.listObjectsV2Paginator(
-                    request -> request.bucket(location.bucket()).prefix(resolveKey(keyPrefix)))) {
-                for (S3Object object : page.contents()) {
-                    objects.put(
-                            object.key().substring(resolveKey("").length()),
-                            new Metadata(object.size(), object.eTag()));
+    public void scanObjects(String keyPrefix, Visitor visitor) throws IOException {
+        Iterator<ListObjectsV2Response> pages = client.listObjectsV2Paginator(
+                        request -> request.bucket(location.bucket()).prefix(resolveKey(keyPrefix)))
+                .iterator();
+        boolean isComplete = false;
+        while (pages.hasNext()) {
+            ListObjectsV2Response page = executeRequest("list", keyPrefix, pages::next);
+            for (S3Object object : page.contents()) {
+                String key = object.key().substring(resolveKey("").length());
+                if (!visitor.visitObject(key, new Metadata(object.size(), object.eTag()))) {
+                    return;
                 }
-                // The SDK takes a response without a body for an empty last page.
-                isComplete = Objects.equals(page.isTruncated(), false);
             }
-            if (!isComplete) {
-                throw new IOException("the listing of %s/%s is incomplete".formatted(location, keyPrefix));
-            }
-            return objects;
-        });
+            // The SDK takes a response without a body for an empty last page.
+            isComplete = Objects.equals(page.isTruncated(), false);
+        }
+        if (!isComplete) {
+            throw new IOException("the listing of %s/%s is incomplete".formatted(location, keyPrefix));
+        }
     }
 
     @Override

@@ -60,7 +60,8 @@ class ArchiveReaderTest {
 
     @Test
     void timeResolvesOnlyWhereTheMarksBoundIt() throws IOException {
-        try (RecordWriter writer = ArchiveLayout.createFile(archive, CLUSTER_ID, 0, 0, ArchiveLayout.TIMES_SUFFIX)) {
+        try (RecordWriter writer =
+                ArchiveLayout.createFile(archive.openHistory(CLUSTER_ID), 0, 0, ArchiveLayout.TIMES_SUFFIX)) {
             for (TimeMark mark : List.of(
                     new TimeMark(1000, 10, 1005),
                     new TimeMark(1100, 20, 1105),
@@ -139,7 +140,7 @@ class ArchiveReaderTest {
     void pruningKeepsEveryTimeThatTheBackupCanReach() throws IOException {
         for (long seqno : new long[] {10, 20, 30, 40}) {
             try (RecordWriter writer =
-                    ArchiveLayout.createFile(archive, CLUSTER_ID, seqno, 0, ArchiveLayout.TIMES_SUFFIX)) {
+                    ArchiveLayout.createFile(archive.openHistory(CLUSTER_ID), seqno, 0, ArchiveLayout.TIMES_SUFFIX)) {
                 writer.appendRecord(new TimeMark(seqno * 10, seqno, seqno * 10 + 1).encode());
                 writer.syncFile();
             }
@@ -163,8 +164,8 @@ class ArchiveReaderTest {
 
     /** Writes one file with a mark for every 100 ms, and one commit between two marks. */
     private void writeTimeMarks(int memberId, long firstMillis, long firstSeqno, int markCount) throws IOException {
-        try (RecordWriter writer =
-                ArchiveLayout.createFile(archive, CLUSTER_ID, firstMillis, memberId, ArchiveLayout.TIMES_SUFFIX)) {
+        try (RecordWriter writer = ArchiveLayout.createFile(
+                archive.openHistory(CLUSTER_ID), firstMillis, memberId, ArchiveLayout.TIMES_SUFFIX)) {
             for (long index = 0; index < markCount; index++) {
                 long millis = firstMillis + 100 * index;
                 writer.appendRecord(new TimeMark(millis, firstSeqno + index, millis + 5).encode());
@@ -180,8 +181,8 @@ class ArchiveReaderTest {
     }
 
     private void writeEntries(int memberId, long firstSeqno, long lastSeqno) throws IOException {
-        try (RecordWriter writer =
-                ArchiveLayout.createFile(archive, CLUSTER_ID, firstSeqno, memberId, ArchiveLayout.ENTRIES_SUFFIX)) {
+        try (RecordWriter writer = ArchiveLayout.createFile(
+                archive.openHistory(CLUSTER_ID), firstSeqno, memberId, ArchiveLayout.ENTRIES_SUFFIX)) {
             for (long seqno = firstSeqno; seqno <= lastSeqno; seqno++) {
                 writer.appendRecord(ArchiveLayout.encodeEntry(new LogEntry(seqno, 1, new byte[5])));
             }

@@ -8,9 +8,11 @@ import io.blipdb.group.log.LogEntry;
 import io.blipdb.server.backup.MemoryObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class ObjectArchiveTest {
 
     @Test
     void everySyncedEntrySurvivesTheFailureOfAnyRequest() throws IOException {
-        archive.checkAvailable();
+        var _ = archive.openHistory(CLUSTER_ID);
         long nextSeqno = 1;
         for (int requestCount = 1; requestCount < 20; requestCount++) {
             requestsUntilFailure.set(requestCount);
@@ -62,6 +64,31 @@ class ObjectArchiveTest {
     }
 
     @Test
+    void delayedDeletionDoesNotRemoveAFileThatWasWrittenAgain() throws IOException {
+        syncEntry(createFile(0, 1), 1);
+        Set<String> deletedKeys = new HashSet<>(objects.keySet());
+        RecordWriter repeatedWriter = createFile(0, 1);
+        deletedKeys.removeAll(objects.keySet());
+        syncEntry(repeatedWriter, 1);
+
+        objects.keySet().removeAll(deletedKeys);
+
+        assertThat(readSeqnos(archive, 1)).containsExactly(1L);
+    }
+
+    @Test
+    void damagedVersionDoesNotHideAShorterOneThatReplacesIt() throws IOException {
+        RecordWriter writer = createFile(0, 1);
+        syncEntry(writer, 1);
+        syncEntry(writer, 2);
+        objects.firstEntry().getValue()[20] ^= 1;
+
+        syncEntry(createFile(0, 1), 1);
+
+        assertThat(readSeqnos(archive, 1)).containsExactly(1L);
+    }
+
+    @Test
     void changedObjectIsNamedUnlessAnotherMemberHasItsEntries() throws IOException {
         syncEntry(createFile(1, 1), 1);
         objects.firstEntry().getValue()[20] ^= 1;
@@ -75,7 +102,7 @@ class ObjectArchiveTest {
     void abandonedHistoryIsNotMixedWithTheNext() throws IOException {
         syncEntry(createFile(0, 1), 1);
         syncEntry(createFile(0, 2), 2);
-        Archive abandoned = archive.abandonHistory(CLUSTER_ID);
+        Archive abandoned = archive.openHistory(CLUSTER_ID).abandonFiles();
         syncEntry(createFile(0, 1), 1);
 
         assertThatThrownBy(() -> readSeqnos(archive, 2)).hasMessageContaining("ends after seqno 1");
@@ -89,7 +116,7 @@ class ObjectArchiveTest {
     void nothingCountsAsArchivedWithAWrongPassphraseOrWithoutTheHeader() throws IOException {
         RecordWriter writer = createFile(0, 1);
         syncEntry(writer, 1);
-        assertThatThrownBy(new ObjectArchive(store, "wrong", OptionalInt.empty())::checkAvailable)
+        assertThatThrownBy(() -> new ObjectArchive(store, "wrong", OptionalInt.empty()).openHistory(CLUSTER_ID))
                 .hasMessageContaining("passphrase is wrong");
 
         objects.remove("blipdb-repository");
@@ -98,7 +125,7 @@ class ObjectArchiveTest {
     }
 
     private RecordWriter createFile(int memberId, long firstSeqno) throws IOException {
-        return ArchiveLayout.createFile(archive, CLUSTER_ID, firstSeqno, memberId, ENTRIES_SUFFIX);
+        return ArchiveLayout.createFile(archive.openHistory(CLUSTER_ID), firstSeqno, memberId, ENTRIES_SUFFIX);
     }
 
     private static void syncEntry(RecordWriter writer, long seqno) throws IOException {

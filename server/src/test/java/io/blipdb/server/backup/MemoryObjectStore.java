@@ -2,9 +2,7 @@ package io.blipdb.server.backup;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One client's view of objects in memory. Each listed key takes a request of its own, as with pages of one key. */
@@ -34,19 +32,21 @@ public record MemoryObjectStore(ConcurrentSkipListMap<String, byte[]> objects, R
     }
 
     @Override
-    public NavigableMap<String, Metadata> listObjects(String keyPrefix) throws IOException {
-        NavigableMap<String, Metadata> listing = new TreeMap<>();
+    public void scanObjects(String keyPrefix, Visitor visitor) throws IOException {
+        String lastKey = keyPrefix;
         while (true) {
             listener.handleRequest();
-            var entry = objects.higherEntry(listing.isEmpty() ? keyPrefix : listing.lastKey());
+            var entry = objects.higherEntry(lastKey);
             if (entry == null || !entry.getKey().startsWith(keyPrefix)) {
-                return listing;
+                return;
             }
+            lastKey = entry.getKey();
             byte[] content = entry.getValue();
-            listing.put(
-                    entry.getKey(),
-                    new Metadata(
-                            content.length, Hashing.sha256().hashBytes(content).toString()));
+            var metadata = new Metadata(
+                    content.length, Hashing.sha256().hashBytes(content).toString());
+            if (!visitor.visitObject(lastKey, metadata)) {
+                return;
+            }
         }
     }
 

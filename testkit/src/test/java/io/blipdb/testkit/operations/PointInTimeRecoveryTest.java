@@ -41,8 +41,7 @@ class PointInTimeRecoveryTest {
         try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 3);
                 ServerSocket silentSource = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             LocalNode node = original.getNode("node1");
-            Path configFile = node.getConfig().file();
-            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            setArchiveDirectory(node, archive);
             original.start();
             try (BookingWriter writer = new BookingWriter(original.getNodes())) {
                 runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
@@ -109,8 +108,7 @@ class PointInTimeRecoveryTest {
                 LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
                 LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
             LocalNode node = original.getNode("node1");
-            Path configFile = node.getConfig().file();
-            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            setArchiveDirectory(node, archive);
             original.start();
             executeSql(node, "CREATE DATABASE shop");
             executeSql(node, "CREATE TABLE shop.notes (id INT PRIMARY KEY, note LONGTEXT)");
@@ -162,17 +160,14 @@ class PointInTimeRecoveryTest {
         try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
                 LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
             LocalNode node = original.getNode("node1");
-            Path configFile = node.getConfig().file();
             Path dataDirectory = node.getConfig().dataDirectory();
-            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            setArchiveDirectory(node, archive);
             original.start();
             BookingWriter.createTable(node);
             node.stop();
             SystemCommands.runCommand("cp", "-a", dataDirectory, copy);
             original.start();
-            for (int id = 0; id < 50; id++) {
-                executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
-            }
+            insertBookings(node, 0, 50);
             runBlipDb(0, "backup", "create", formatConfigOption(node), abandonedBackup);
             waitUntilArchived(node);
             node.stop();
@@ -202,9 +197,7 @@ class PointInTimeRecoveryTest {
             for (int firstId : new int[] {200, 400}) {
                 assertThat(runBlipDb(1, "backup", "prune-archive", formatConfigOption(node), abandonedBackup))
                         .contains("another history");
-                for (int id = firstId; id < firstId + 200; id++) {
-                    executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
-                }
+                insertBookings(node, firstId, firstId + 200);
                 waitUntilArchived(node);
             }
             assertThat(runBlipDb(
@@ -223,6 +216,90 @@ class PointInTimeRecoveryTest {
     }
 
     @Test
+    void volumeThatIsMountedAfterTheStartGetsTheEntriesThatItLacks() throws Exception {
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+        Path archive = Files.createSymbolicLink(directory.resolve("archive"), volume);
+        Path backup = directory.resolve("backup");
+        try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
+                LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
+            LocalNode node = original.getNode("node1");
+            setArchiveDirectory(node, archive);
+            original.start();
+            BookingWriter.createTable(node);
+            runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
+            waitUntilArchived(node);
+            node.stop();
+            SystemCommands.runCommand("ln", "-sfT", mountPoint, archive);
+            original.start();
+            insertBookings(node, 0, 5);
+            waitUntilArchived(node);
+
+            SystemCommands.runCommand("ln", "-sfT", volume, archive);
+            insertBookings(node, 5, 10);
+            long seqno = readStatus(node, "wsrep_last_committed");
+            waitUntilArchived(node);
+
+            assertThat(readStatus(node, "blipdb_archive_gap_seqno")).isZero();
+            String config = formatConfigOption(restored.getNode("node1"));
+            runBlipDb(0, "backup", "restore", config, backup, "--archive", volume, "--until-seqno", seqno);
+        }
+    }
+
+    @Test
+    void archiverThatTakesAFullCopyAfterARollbackAbandonsItsArchive() throws Exception {
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        Path detachedArchive = directory.resolve("detached");
+        Path backup = directory.resolve("backup");
+        try (LocalCluster origin = Operator.createCluster(directory.resolve("origin"), 1)) {
+            origin.start();
+            BookingWriter.createTable(origin.getNode("node1"));
+            runBlipDb(0, "backup", "create", formatConfigOption(origin.getNode("node1")), backup);
+        }
+        // The log of a restored cluster starts after seqno 1, so an empty member needs a full copy.
+        try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 3)) {
+            LocalNode writer = cluster.getNode("node1");
+            LocalNode archiver = cluster.getNode("node3");
+            setArchiveDirectory(archiver, archive);
+            runBlipDb(0, "backup", "restore", formatConfigOption(writer), backup);
+            cluster.start();
+            waitUntilArchived(archiver);
+            for (LocalNode node : cluster.getNodes()) {
+                SystemCommands.runCommand("kill", "-STOP", node.getPid());
+            }
+            for (LocalNode node : cluster.getNodes()) {
+                SystemCommands.runCommand(
+                        "cp", "-a", node.getConfig().dataDirectory(), directory.resolve(node.getName()));
+            }
+            for (LocalNode node : cluster.getNodes()) {
+                SystemCommands.runCommand("kill", "-CONT", node.getPid());
+            }
+            insertBookings(archiver, 0, 20);
+            waitUntilArchived(archiver);
+            for (LocalNode node : cluster.getNodes().reversed()) {
+                node.kill();
+                Directories.deleteRecursively(node.getConfig().dataDirectory());
+                Files.move(directory.resolve(node.getName()), node.getConfig().dataDirectory());
+                Files.delete(WitnessFile.getPath(node.getConfig()));
+            }
+            Files.move(archive, detachedArchive);
+            cluster.start();
+            archiver.stop();
+            Files.move(detachedArchive, archive);
+            insertBookings(writer, 100, 200);
+            Directories.deleteRecursively(archiver.getConfig().dataDirectory());
+
+            archiver.start();
+            archiver.awaitReady(Duration.ofMinutes(1));
+            insertBookings(archiver, 200, 201);
+            waitUntilArchived(archiver);
+
+            assertThat(Files.readString(archiver.getLogFile())).contains("the cluster was rolled back");
+            assertThat(readStatus(archiver, "blipdb_archive_gap_seqno")).isPositive();
+        }
+    }
+
+    @Test
     @ExpectedFailure(issue = "short_archive_refuses_valid_backup", message = "short-archive holds another history")
     void backupOfBothHistoriesIsRestoredWithAnArchiveThatStartsLater() throws Exception {
         Path archive = Files.createDirectory(directory.resolve("archive"));
@@ -232,18 +309,15 @@ class PointInTimeRecoveryTest {
         try (LocalCluster original = Operator.createCluster(directory.resolve("original"), 1);
                 LocalCluster restored = Operator.createCluster(directory.resolve("restored"), 1)) {
             LocalNode node = original.getNode("node1");
-            Path configFile = node.getConfig().file();
             Path dataDirectory = node.getConfig().dataDirectory();
-            Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+            setArchiveDirectory(node, archive);
             original.start();
             BookingWriter.createTable(node);
             runBlipDb(0, "backup", "create", formatConfigOption(node), backup);
             node.stop();
             SystemCommands.runCommand("cp", "-a", dataDirectory, copy);
             original.start();
-            for (int id = 0; id < 50; id++) {
-                executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
-            }
+            insertBookings(node, 0, 50);
             waitUntilArchived(node);
             node.stop();
             Directories.deleteRecursively(dataDirectory);
@@ -268,6 +342,17 @@ class PointInTimeRecoveryTest {
                     "--archive=" + archive,
                     "--archive=" + shortArchive,
                     "--until-seqno=" + seqno);
+        }
+    }
+
+    private static void setArchiveDirectory(LocalNode node, Path archive) throws Exception {
+        Path configFile = node.getConfig().file();
+        Files.writeString(configFile, "archive_dir = '" + archive + "'\n" + Files.readString(configFile));
+    }
+
+    private static void insertBookings(LocalNode node, int firstId, int endId) throws SQLException {
+        for (int id = firstId; id < endId; id++) {
+            executeSql(node, "INSERT INTO shop.bookings VALUES (" + id + ")");
         }
     }
 
