@@ -1,6 +1,7 @@
 package io.blipdb.server.archive;
 
 import io.blipdb.server.backup.Passphrases;
+import io.blipdb.server.backup.S3Environment;
 import io.blipdb.server.backup.S3ObjectStore;
 import io.blipdb.server.config.BackupLocation;
 import io.blipdb.server.config.BackupLocation.Directory;
@@ -13,9 +14,12 @@ import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens the {@link Archive} at a location. */
 public final class Archives {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Archives.class);
     private static final Pattern ABANDONED_ARCHIVE =
             Pattern.compile("(.+)/" + ArchiveLayout.ABANDONED_PREFIX + "(\\d{1,9})");
 
@@ -23,6 +27,11 @@ public final class Archives {
 
     /** Returns the archive that {@code config} sets, if any. */
     public static Optional<Archive> openConfiguredArchive(NodeConfig config) throws IOException {
+        if (config.archiveLocation().orElse(null) instanceof S3Prefix
+                && new S3Environment(System.getenv()).hasFixedSessionToken()) {
+            LOGGER.warn(
+                    "The archive stops when AWS_SESSION_TOKEN expires; renew temporary credentials in AWS_SHARED_CREDENTIALS_FILE instead");
+        }
         return config.archiveLocation().isEmpty()
                 ? Optional.empty()
                 : Optional.of(openArchive(

@@ -2,13 +2,21 @@ package io.blipdb.server.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.blipdb.server.backup.Manifest.Chunk;
 import io.blipdb.server.backup.ObjectStore.Metadata;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,7 +58,7 @@ public final class BackupCatalog {
         return names;
     }
 
-    /** Returns {@code requestedName}, or else the newest name. Throws unless that backup is complete. */
+    /** Returns {@code requestedName}, or else the newest name. Throws unless that backup is complete and unambiguous. */
     public String selectBackup(@Nullable String requestedName) throws IOException {
         NavigableMap<String, Boolean> names = listNames();
         checkArgument(!names.isEmpty(), "%s holds no backups", getStore());
@@ -60,6 +68,11 @@ public final class BackupCatalog {
                 names.getOrDefault(name, false),
                 "the backup %s is running or was interrupted; select a complete one from `blipdb backup list` with --name",
                 name);
+        checkArgument(
+                requestedName != null
+                        || readClusterIds(listCompleteNames(names)).size() <= 1,
+                "%s holds the backups of several clusters; select one from `blipdb backup list` with --name",
+                getStore());
         return name;
     }
 
@@ -68,29 +81,60 @@ public final class BackupCatalog {
     }
 
     /**
-     * Throws if the newest readable manifest of {@code names} is of another cluster, whose backups those of
-     * {@code clusterId} would displace in a restore and in pruning.
+     * Throws if {@code names} belong to another cluster, whose backups those of {@code clusterId} would displace in a
+     * restore and in pruning.
      */
     void checkClusterId(NavigableMap<String, Boolean> names, long clusterId) throws IOException {
-        for (String name : names.descendingKeySet()) {
+        checkOnlyCluster(Set.of(findClusterId(names).orElse(clusterId)), clusterId);
+    }
+
+    /** Returns the cluster of the newest readable backup. Complete ones take precedence. */
+    private Optional<Long> findClusterId(NavigableMap<String, Boolean> names) throws IOException {
+        for (String name : Iterables.concat(listCompleteNames(names).reversed(), names.descendingKeySet())) {
+            Optional<Long> clusterId = readClusterIds(List.of(name)).stream().findAny();
+            if (clusterId.isPresent()) {
+                return clusterId;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Throws if another cluster has started a backup that is not among {@code knownNames}. */
+    void checkConcurrentBackups(Set<String> knownNames, long clusterId) throws IOException {
+        checkOnlyCluster(readClusterIds(Sets.difference(listNames().keySet(), knownNames)), clusterId);
+    }
+
+    private void checkOnlyCluster(Set<Long> clusterIds, long clusterId) {
+        checkArgument(
+                Set.of(clusterId).containsAll(clusterIds),
+                "%s holds the backups of another cluster; use another prefix. A restored or recovered cluster is a new one",
+                getStore());
+    }
+
+    private Set<Long> readClusterIds(Collection<String> names) throws IOException {
+        Set<Long> clusterIds = new HashSet<>();
+        for (String name : names) {
             try {
-                checkArgument(
-                        readManifest(name).position().clusterId() == clusterId,
-                        "%s holds the backups of another cluster; use another prefix. A restored or recovered cluster is a new one",
-                        getStore());
-                return;
+                clusterIds.add(readManifest(name).position().clusterId());
             } catch (DamagedObjectException _) {
                 // A damaged or pruned manifest must not prevent the backup that replaces it.
             }
         }
+        return clusterIds;
     }
 
-    /** Returns the earliest position among the backups of the newest one's cluster, complete or not. */
+    private static List<String> listCompleteNames(NavigableMap<String, Boolean> names) {
+        return List.copyOf(Maps.filterValues(names, isComplete -> isComplete).keySet());
+    }
+
+    /** Returns the earliest position among the backups of the prefix's cluster, complete or not. */
     public BackupPosition findOldestPosition() throws IOException {
         BackupPosition oldest = null;
-        for (String name : listNames().descendingKeySet()) {
+        NavigableMap<String, Boolean> names = listNames();
+        long clusterId = findClusterId(names).orElse(0L);
+        for (String name : names.descendingKeySet()) {
             BackupPosition position = readManifest(name).position();
-            if (oldest == null || (position.clusterId() == oldest.clusterId() && position.seqno() < oldest.seqno())) {
+            if (position.clusterId() == clusterId && (oldest == null || position.seqno() < oldest.seqno())) {
                 oldest = position;
             }
         }

@@ -62,6 +62,13 @@ public final class BackupUploader {
         }
         var manifest = new Manifest(position, seqno, startTime, assignKeys(name, hashedFiles));
         catalog.writeManifest(name, manifest);
+        try {
+            // Of two clusters that both found the prefix empty, at least one sees the other's manifest here.
+            catalog.checkConcurrentBackups(names.keySet(), position.clusterId());
+        } catch (IllegalArgumentException refusal) {
+            catalog.deleteBackup(name);
+            throw refusal;
+        }
         for (String parentName : parentNames) {
             if (!catalog.hasManifest(parentName)) {
                 catalog.deleteBackup(name);

@@ -13,15 +13,15 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.xml.stream.XMLStreamException;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -34,6 +34,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -44,6 +45,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** An {@link ObjectStore} in S3. It contacts its endpoint alone, and never an instance metadata service. */
 public final class S3ObjectStore implements ObjectStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final int MAX_ATTEMPT_COUNT = 10;
 
     /** Bounds a stalled upload, to which the socket's read timeout does not apply. */
@@ -54,15 +56,27 @@ public final class S3ObjectStore implements ObjectStore {
 
     private final S3Prefix location;
     private final S3Client client;
+    private final AtomicBoolean isVersioningReported = new AtomicBoolean();
 
     /** Takes the endpoint, region and credentials from AWS's variables in {@code environment}. */
     public S3ObjectStore(S3Prefix location, Map<String, String> environment) {
+        this(location, environment, UrlConnectionHttpClient.builder(), ATTEMPT_TIMEOUT);
+    }
+
+    S3ObjectStore(
+            S3Prefix location,
+            Map<String, String> environment,
+            UrlConnectionHttpClient.Builder httpClient,
+            Duration attemptTimeout) {
         this.location = location;
+        var settings = new S3Environment(environment);
+        // Missing credentials are an error before the first request.
+        var _ = settings.resolveCredentials();
         S3ClientBuilder builder = S3Client.builder()
-                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .httpClientBuilder(httpClient)
                 .defaultsMode(DefaultsMode.STANDARD)
-                .credentialsProvider(StaticCredentialsProvider.create(readCredentials(environment)))
-                .region(findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION")
+                .credentialsProvider(settings)
+                .region(settings.findVariable("AWS_REGION", "AWS_DEFAULT_REGION")
                         .map(Region::of)
                         .orElse(Region.US_EAST_1))
                 // Many S3 servers lack checksum trailers. Content-MD5 protects uploads, and decryption downloads.
@@ -71,14 +85,17 @@ public final class S3ObjectStore implements ObjectStore {
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(overrides -> overrides
                         .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .apiCallAttemptTimeout(attemptTimeout)
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
                                 .circuitBreakerEnabled(false)
                                 // The SDK reports a connection that closes within a listing as an XML error.
                                 .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                                // Amazon answers concurrent conditional writes with 409, and asks for a retry.
+                                .retryOnException(failure -> failure instanceof S3Exception error
+                                        && error.statusCode() == HttpURLConnection.HTTP_CONFLICT)
                                 .build()));
-        findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").ifPresent(url -> {
+        settings.findVariable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").ifPresent(url -> {
             checkArgument(url.matches("https?://.+"), "expected an HTTP or HTTPS URL as the endpoint, got '%s'", url);
             builder.endpointOverride(URI.create(url)).forcePathStyle(true);
         });
@@ -141,11 +158,17 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void deleteObject(String key) throws IOException {
-        var _ = executeRequest(
+        DeleteObjectResponse response = executeRequest(
                 "delete",
                 key,
                 () -> client.deleteObject(
                         request -> request.bucket(location.bucket()).key(resolveKey(key))));
+        if (Objects.equals(response.deleteMarker(), true) && !isVersioningReported.getAndSet(true)) {
+            LOGGER.warn(
+                    "The bucket of {} is versioned, so deleted objects keep their space until a lifecycle rule expires"
+                            + " noncurrent versions and delete markers",
+                    location);
+        }
     }
 
     @Override
@@ -180,31 +203,17 @@ public final class S3ObjectStore implements ObjectStore {
         return content;
     }
 
+    /** The attempt timeout interrupts the request's thread, which ends a blocked TLS write only if that thread is virtual. */
     private <T> T executeRequest(String verb, String key, FileOperation<T> request) throws IOException {
-        try {
-            return request.execute();
-        } catch (SdkException | UncheckedIOException failure) {
-            throw new IOException("cannot %s %s/%s: %s".formatted(verb, location, key, failure.getMessage()), failure);
-        }
-    }
-
-    private static AwsCredentials readCredentials(Map<String, String> environment) {
-        String keyId = getVariable(environment, "AWS_ACCESS_KEY_ID");
-        String secretKey = getVariable(environment, "AWS_SECRET_ACCESS_KEY");
-        return findVariable(environment, "AWS_SESSION_TOKEN")
-                .<AwsCredentials>map(token -> AwsSessionCredentials.create(keyId, secretKey, token))
-                .orElseGet(() -> AwsBasicCredentials.create(keyId, secretKey));
-    }
-
-    private static String getVariable(Map<String, String> environment, String name) {
-        return findVariable(environment, name)
-                .orElseThrow(() -> new IllegalArgumentException("S3 needs the environment variable " + name));
-    }
-
-    private static Optional<String> findVariable(Map<String, String> environment, String... names) {
-        return Stream.of(names)
-                .map(name -> environment.getOrDefault(name, ""))
-                .filter(value -> !value.isBlank())
-                .findFirst();
+        var result = new AtomicReference<T>();
+        ParallelTasks.processAll(List.of(request), operation -> {
+            try {
+                result.set(operation.execute());
+            } catch (SdkException | UncheckedIOException | IllegalArgumentException failure) {
+                throw new IOException(
+                        "cannot %s %s/%s: %s".formatted(verb, location, key, failure.getMessage()), failure);
+            }
+        });
+        return Objects.requireNonNull(result.get());
     }
 }

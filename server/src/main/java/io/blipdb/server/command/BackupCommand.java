@@ -9,7 +9,10 @@ import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
 import io.blipdb.server.archive.Archives;
 import io.blipdb.server.archive.BackupHistory;
+import io.blipdb.server.backup.BackupCatalog;
+import io.blipdb.server.backup.BackupDownloader;
 import io.blipdb.server.backup.LastBackupTime;
+import io.blipdb.server.backup.Manifest;
 import io.blipdb.server.backup.TransferDirectory;
 import io.blipdb.server.config.BackupLocation;
 import io.blipdb.server.config.BackupLocation.Directory;
@@ -17,6 +20,7 @@ import io.blipdb.server.config.BackupLocation.S3Prefix;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.server.node.OfflineRecovery;
 import io.blipdb.server.node.OfflineRecovery.Restoration;
+import io.blipdb.storage.Directories.FileOperation;
 import io.blipdb.storage.rocks.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +28,7 @@ import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -85,16 +90,19 @@ public final class BackupCommand {
                     passphrase.checkAbsent();
                 }
                 checkNoName(name);
-                restoreDirectory(config, directory, options);
+                printRestoration(
+                        config,
+                        options == null
+                                ? restoreDirectory(config, directory)
+                                : restoreFromArchive(
+                                        config,
+                                        OfflineRecovery.readBackupHistory(directory),
+                                        OfflineRecovery.readBackupSeqno(directory),
+                                        () -> directory,
+                                        options));
             }
-            case S3Prefix prefix -> {
-                var backups = new S3Backups(passphrase.openCatalog(prefix));
-                OfflineRecovery.prepareRestore(config);
-                try (var transfer = new TransferDirectory(config.dataDirectory())) {
-                    backups.downloadBackup(name, transfer.getBackupPath());
-                    restoreDirectory(config, transfer.getBackupPath(), options);
-                }
-            }
+            case S3Prefix prefix ->
+                printRestoration(config, restoreFromS3(config, passphrase.openCatalog(prefix), name, options));
         }
     }
 
@@ -157,7 +165,7 @@ public final class BackupCommand {
             case S3Prefix prefix ->
                 new BackupHistory(passphrase.openCatalog(prefix).findOldestPosition());
         };
-        history.checkArchive(archive);
+        history.checkArchives(List.of(archive));
         long seqno = history.position().seqno();
         long deletedBytes =
                 ArchivePruner.pruneArchive(archive, history.position().clusterId(), seqno);
@@ -193,15 +201,41 @@ public final class BackupCommand {
         System.out.printf("Wrote a backup at seqno %d to %s.%n", seqno, directory);
     }
 
-    private static void restoreDirectory(NodeConfig config, Path directory, @Nullable ArchiveOptions options)
+    private static Restoration restoreDirectory(NodeConfig config, Path directory) throws IOException {
+        Restoration restoration = OfflineRecovery.restoreBackup(config, directory);
+        System.out.printf("Restored the backup at seqno %d.%n", restoration.seqno());
+        return restoration;
+    }
+
+    /** The download may take hours, so it follows every check of the archive and the target. */
+    private static Restoration restoreFromS3(
+            NodeConfig config, BackupCatalog catalog, @Nullable String requestedName, @Nullable ArchiveOptions options)
             throws IOException {
-        Restoration restoration;
-        if (options == null) {
-            restoration = OfflineRecovery.restoreBackup(config, directory);
-            System.out.printf("Restored the backup at seqno %d.%n", restoration.seqno());
-        } else {
-            restoration = restoreFromArchive(config, directory, options);
+        OfflineRecovery.prepareRestore(config);
+        var isDownloading = new AtomicBoolean();
+        try (var transfer = new TransferDirectory(config.dataDirectory())) {
+            String name = catalog.selectBackup(requestedName);
+            Manifest manifest = catalog.readManifest(name);
+            FileOperation<Path> download = () -> {
+                System.out.printf("Downloading the backup %s of %s.%n", name, manifest.startTime());
+                isDownloading.set(true);
+                BackupDownloader.downloadBackup(catalog, manifest, transfer.getBackupPath());
+                isDownloading.set(false);
+                return transfer.getBackupPath();
+            };
+            return options == null
+                    ? restoreDirectory(config, download.execute())
+                    : restoreFromArchive(
+                            config, new BackupHistory(manifest.position()), manifest.seqno(), download, options);
+        } finally {
+            if (isDownloading.get()) {
+                // After a failed download the node must not start.
+                OfflineRecovery.prepareRestore(config);
+            }
         }
+    }
+
+    private static void printRestoration(NodeConfig config, Restoration restoration) {
         if (restoration.foreignAccountCount() > 0) {
             System.out.printf(
                     "The passwords of %d accounts are encrypted with another key than %s. Before the start, copy the"
@@ -212,13 +246,25 @@ public final class BackupCommand {
         NodeCommand.printStartInstructions(config);
     }
 
-    private static Restoration restoreFromArchive(NodeConfig config, Path directory, ArchiveOptions options)
+    private static Restoration restoreFromArchive(
+            NodeConfig config,
+            BackupHistory history,
+            long backupSeqno,
+            FileOperation<Path> backupSource,
+            ArchiveOptions options)
             throws IOException {
-        ArchiveReader archive = OfflineRecovery.openArchive(directory, options.archives);
+        history.checkArchives(options.archives);
+        var archive = new ArchiveReader(options.archives, history.position().clusterId());
         OffsetDateTime time = options.target.time;
         TimedSeqno found = time == null ? null : archive.findSeqno(time.toInstant());
         long seqno = found == null ? options.target.seqno : found.seqno();
-        Restoration restoration = OfflineRecovery.restoreToSeqno(config, directory, archive, seqno);
+        checkArgument(
+                seqno >= backupSeqno,
+                "the backup is at seqno %s, after the target seqno %s; use an earlier backup",
+                backupSeqno,
+                seqno);
+        Restoration restoration =
+                OfflineRecovery.restoreToSeqno(config, history.position(), backupSource, archive, seqno);
         System.out.printf("Restored the backup and the archived log through seqno %d.%n", seqno);
         if (found != null) {
             System.out.printf("That includes every commit acknowledged before %s.%n", found.completeUntil());

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,6 @@ record S3Backups(BackupCatalog catalog) {
         }
     }
 
-    void downloadBackup(@Nullable String requestedName, Path directory) throws IOException {
-        String name = catalog.selectBackup(requestedName);
-        Manifest manifest = catalog.readManifest(name);
-        System.out.printf("Downloading the backup %s of %s.%n", name, manifest.startTime());
-        BackupDownloader.downloadBackup(catalog, manifest, directory);
-    }
-
     void verifyBackup(@Nullable String requestedName) throws IOException {
         String name = catalog.selectBackup(requestedName);
         Manifest manifest = catalog.readManifest(name);
@@ -53,15 +47,20 @@ record S3Backups(BackupCatalog catalog) {
     }
 
     void listBackups() throws IOException {
-        var table = new TextTable("NAME", "STATE", "STARTED", "SEQNO", "BYTES");
+        var table = new TextTable("NAME", "STATE", "STARTED", "SEQNO", "BYTES", "CLUSTER");
         for (Map.Entry<String, Boolean> entry : catalog.listNames().entrySet()) {
             try {
                 Manifest manifest = catalog.readManifest(entry.getKey());
                 String state = entry.getValue() ? "complete" : "incomplete";
                 table.addRow(
-                        entry.getKey(), state, manifest.startTime(), manifest.seqno(), manifest.computeSizeBytes());
+                        entry.getKey(),
+                        state,
+                        manifest.startTime(),
+                        manifest.seqno(),
+                        manifest.computeSizeBytes(),
+                        HexFormat.of().toHexDigits(manifest.position().clusterId()));
             } catch (DamagedObjectException _) {
-                table.addRow(entry.getKey(), "damaged", "", "", "");
+                table.addRow(entry.getKey(), "damaged", "", "", "", "");
             }
         }
         table.printRows();

@@ -3,7 +3,6 @@ package io.blipdb.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.blipdb.group.DeliveryPosition;
-import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.ResumePoint;
@@ -12,14 +11,15 @@ import io.blipdb.group.runtime.GroupRuntime;
 import io.blipdb.group.runtime.LogImporter;
 import io.blipdb.replication.apply.PersistentState;
 import io.blipdb.replication.node.Replica;
-import io.blipdb.server.archive.Archive;
 import io.blipdb.server.archive.ArchiveReader;
 import io.blipdb.server.archive.BackupHistory;
+import io.blipdb.server.backup.BackupPosition;
 import io.blipdb.server.config.NodeConfig;
 import io.blipdb.sql.account.Credential;
 import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.SecretCipher;
 import io.blipdb.sql.catalog.CatalogCache;
+import io.blipdb.storage.Directories.FileOperation;
 import io.blipdb.storage.StorageException;
 import io.blipdb.storage.rocks.Backups;
 import java.io.IOException;
@@ -85,15 +85,6 @@ public final class OfflineRecovery {
         return new Restoration(readBackupPosition(backupDirectory).seqno(), foreignAccountCount);
     }
 
-    /** Opens the part of {@code archives} that belongs to the cluster of a backup. */
-    public static ArchiveReader openArchive(Path backupDirectory, List<Archive> archives) throws IOException {
-        BackupHistory history = readBackupHistory(backupDirectory);
-        for (Archive archive : archives) {
-            history.checkArchive(archive);
-        }
-        return new ArchiveReader(archives, history.position().clusterId());
-    }
-
     public static BackupHistory readBackupHistory(Path backupDirectory) throws IOException {
         return BackupHistory.readHistory(backupDirectory, readResumePoint(backupDirectory));
     }
@@ -104,24 +95,28 @@ public final class OfflineRecovery {
         return ResumePoint.decode(readBackupPosition(backupDirectory), List.of());
     }
 
+    /** Returns the seqno of a backup's data, which may be later than its {@link ResumePoint}. */
+    public static long readBackupSeqno(Path backupDirectory) {
+        return readBackupPosition(backupDirectory).seqno();
+    }
+
     /**
-     * Fills the node's empty data directory from a backup, and its log from {@code archive} through {@code lastSeqno}.
-     * The node applies that log when it starts.
+     * Fills the node's empty log from {@code archive}, after {@code position} and through {@code lastSeqno}, and then its
+     * store from the directory that {@code backupSource} returns. The node applies that log when it starts.
      */
     public static Restoration restoreToSeqno(
-            NodeConfig config, Path backupDirectory, ArchiveReader archive, long lastSeqno) throws IOException {
-        DeliveryPosition position = readBackupPosition(backupDirectory);
-        checkArgument(
-                lastSeqno >= position.seqno(),
-                "the backup is at seqno %s, after the target seqno %s; use an earlier backup",
-                position.seqno(),
-                lastSeqno);
-        LogPosition start = ResumePoint.decode(position, listMembers(config)).position();
+            NodeConfig config,
+            BackupPosition position,
+            FileOperation<Path> backupSource,
+            ArchiveReader archive,
+            long lastSeqno)
+            throws IOException {
+        LogPosition start = new LogPosition(position.epoch(), position.seqno());
         long foreignAccountCount = restoreData(config, layers -> {
             LogImporter importer = layers.openGroup(StartMode.JOIN, _ -> {}).startImport(start, layers.getFailure());
             archive.readEntries(start.seqno() + 1, lastSeqno, importer::appendEntry);
             importer.syncEntries();
-            layers.restoreStore(backupDirectory);
+            layers.restoreStore(backupSource.execute());
         });
         return new Restoration(lastSeqno, foreignAccountCount);
     }
@@ -160,10 +155,6 @@ public final class OfflineRecovery {
 
     private static DeliveryPosition readBackupPosition(Path backupDirectory) {
         return PersistentState.decodePosition(Backups.readRecoveryPoint(backupDirectory));
-    }
-
-    private static List<Member> listMembers(NodeConfig config) {
-        return config.toGroupConfig(StartMode.JOIN).members();
     }
 
     /** Refuses root unless the node runs as root, because the node could not open the files that root creates. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.server.archive.ArchiveReader.TimedSeqno;
+import io.blipdb.server.backup.BackupPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +152,23 @@ class ArchiveReaderTest {
         assertThat(ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, ArchiveLayout.TIMES_SUFFIX))
                 .map(ArchiveLayout::parseNumber)
                 .containsExactly(20L, 30L, 40L);
+    }
+
+    @Test
+    void archiveThatStartsAfterABackupContinuesItIfItSharesAnEntryWithTheAbandonedOne() throws IOException {
+        writeEntries(0, 1, 9);
+        var _ = archive.openHistory(CLUSTER_ID).abandonFiles();
+        var history = new BackupHistory(new BackupPosition(CLUSTER_ID, 3, 1, null));
+        try (RecordWriter writer =
+                ArchiveLayout.createFile(archive.openHistory(CLUSTER_ID), 7, 0, ArchiveLayout.ENTRIES_SUFFIX)) {
+            writer.appendRecord(ArchiveLayout.encodeEntry(new LogEntry(7, 2, new byte[5])));
+            writer.syncFile();
+        }
+        assertThatThrownBy(() -> history.checkArchives(List.of(archive))).hasMessageContaining("another history");
+
+        writeEntries(0, 5, 6);
+
+        history.checkArchives(List.of(archive));
     }
 
     @Test

@@ -111,6 +111,40 @@ class BackupStorageTest {
         assertThat(CLIENT.pruneBackups(1).deletedBackupCount()).isZero();
         assertThat(CLIENT.listCompleteNames()).hasSize(2);
         CLIENT.assertCompleteBackupsRestore();
+        assertThatThrownBy(() -> CLIENT.catalog.selectBackup(null)).hasMessageContaining("several clusters");
+    }
+
+    @Test
+    void interruptedBackupOfAnotherClusterDoesNotClaimThePrefix() throws Exception {
+        String name = CLIENT.createBackupOfCluster(1, "first").name();
+        Manifest own = CLIENT.catalog.readManifest(name);
+        CLIENT.catalog.writeManifest(
+                BackupCatalog.generateName(CLIENT.catalog.listNames()),
+                new Manifest(new BackupPosition(2, 9, 1, null), 9, own.startTime(), Map.of()));
+
+        assertThat(CLIENT.catalog.findOldestPosition()).isEqualTo(own.position());
+        assertThat(CLIENT.createBackupOfCluster(1, "second").name()).isEqualTo(CLIENT.catalog.selectBackup(null));
+    }
+
+    @Test
+    void onlyOneOfTwoClustersCompletesAFirstBackupWhereverTheOtherStarts() throws Exception {
+        var requestCount = new AtomicInteger();
+        for (int index = 0; index <= requestCount.get(); index++) {
+            deleteBackups();
+            int pauseIndex = index;
+            requestCount.set(0);
+            CLIENT.listener = () -> {
+                if (requestCount.getAndIncrement() == pauseIndex) {
+                    var _ = catchThrowable(() -> OTHER_CLIENT.createBackupOfCluster(2, "second cluster"));
+                }
+            };
+
+            var _ = catchThrowable(() -> CLIENT.createBackupOfCluster(1, "first cluster"));
+
+            assertThat(OTHER_CLIENT.catalog.listNames()).as("request %d", index).hasSize(1);
+            OTHER_CLIENT.assertCompleteBackupsRestore();
+        }
+        assertThat(requestCount).hasValueGreaterThan(8);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.blipdb.server.node.WitnessFile;
 import io.blipdb.storage.Directories;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -300,7 +299,6 @@ class PointInTimeRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "short_archive_refuses_valid_backup", message = "short-archive holds another history")
     void backupOfBothHistoriesIsRestoredWithAnArchiveThatStartsLater() throws Exception {
         Path archive = Files.createDirectory(directory.resolve("archive"));
         Path shortArchive = directory.resolve("short-archive");

@@ -172,6 +172,24 @@ class S3BackupTest {
 
         try (LocalCluster restored = Operator.createCluster(directory.resolve("recovered"), 1)) {
             LocalNode copy = restored.getNode("node1");
+            Map<List<String>, String> errorsByOptions = Map.of(
+                    List.of("--archive=" + url + "-other", "--until-seqno=5"), "holds no archive",
+                    List.of("--archive=" + url, "--until-time=2020-01-01T00:00:00Z"), "records no time",
+                    List.of("--archive=" + url, "--until-seqno=1"), "use an earlier backup",
+                    List.of("--archive=" + url, "--until-seqno=99999999"), "ends after seqno");
+            for (Map.Entry<List<String>, String> error : errorsByOptions.entrySet()) {
+                List<String> options = error.getKey();
+                assertThat(runBackup(
+                                1,
+                                server.getPort(),
+                                "restore",
+                                formatConfigOption(copy),
+                                url,
+                                options.getFirst(),
+                                options.getLast()))
+                        .contains(error.getValue())
+                        .doesNotContain("Downloading");
+            }
             runBackup(
                     0,
                     server.getPort(),
