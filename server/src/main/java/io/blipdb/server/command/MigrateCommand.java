@@ -88,25 +88,18 @@ public final class MigrateCommand {
             name = "copy",
             description = {
                 "Copy databases from one snapshot of a running server, whose writes pause briefly at the start.",
-                "The exit code is 0 only if everything was copied without a warning."
+                "The exit code is 0 only if the cluster has the source's rows, and every view and stored program loads without a warning."
             })
     int copyDatabases(@Mixin MigrationOptions options, @Mixin TargetOptions target) throws SQLException {
         DatabaseCopy.Result result = new DatabaseCopy(
                         options.createSourceConnector(),
+                        MigrationOptions.parseAddress(options.source),
                         target.createConnector(),
                         options.threadCount,
                         options::printFinding)
                 .copyDatabases(options.databases, createProgressPrinter());
         System.out.printf("Copied %d rows, with %d findings.%n", result.rowCount(), options.findingCounts.size());
-        if (result.positionStatement() == null) {
-            System.out.println("The source has no binary log, so the cluster cannot follow it.");
-        } else {
-            System.out.printf(
-                    result.isPositionSet()
-                            ? "Executed %s; START REPLICA continues there.%n"
-                            : "To follow, name the source, and then run %s%n",
-                    result.positionStatement());
-        }
+        System.out.println(result.followingAdvice());
         return options.findingCounts.isEmpty() ? 0 : 1;
     }
 

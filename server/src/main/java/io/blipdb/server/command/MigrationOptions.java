@@ -70,9 +70,12 @@ final class MigrationOptions {
         var connectionCount = new AtomicInteger();
         return () -> {
             String address = addresses.get(Math.floorMod(connectionCount.getAndIncrement(), addresses.size()));
-            return DriverManager.getConnection(
-                    "jdbc:mariadb://" + HostAndPort.fromString(address).withDefaultPort(DEFAULT_PORT), properties);
+            return DriverManager.getConnection("jdbc:mariadb://" + parseAddress(address), properties);
         };
+    }
+
+    static HostAndPort parseAddress(String address) {
+        return HostAndPort.fromString(address).withDefaultPort(DEFAULT_PORT);
     }
 
     Connector createSourceConnector() {

@@ -5,16 +5,19 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.server.migration.Finding.Severity;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,33 +36,52 @@ public record DatabaseComparison(Connector source, Connector target, int threadC
             checkArgument(
                     SourceObject.canSeeAll(reader), "the source may hide tables; %s", SourceObject.PRIVILEGE_ADVICE);
             startSnapshots(sourceReaders, targetReaders);
-            Map<TableLayout, TableComparison> comparisons = new LinkedHashMap<>();
+            List<SourceObject> tables = new ArrayList<>();
             for (String database : SourceObject.selectDatabases(reader, requestedDatabases)) {
                 // Fails for a database that does not exist.
                 reader.setCatalog(database);
-                for (SourceObject table : listCommonTables(reader, targetReaders.getReader(0), database)) {
-                    TableLayout layout = TableLayout.readLayout(reader, table);
-                    comparisons.put(layout, new TableComparison(layout));
-                }
+                tables.addAll(listCommonTables(reader, targetReaders.getReader(0), database));
             }
-            var ranges = new KeyRanges(List.copyOf(comparisons.keySet()));
-            var rowCount = new LongAdder();
-            sourceReaders.runSteps(index -> {
-                KeyRanges.Range range = ranges.takeRange(sourceReaders.getReader(index));
-                if (range == null) {
-                    return false;
-                }
-                rowCount.add(requireNonNull(comparisons.get(range.layout()))
-                        .compareRange(
-                                sourceReaders.getReader(index), targetReaders.getReader(index), range.condition()));
-                progress.accept(rowCount.sum());
-                return true;
-            });
-            comparisons
-                    .values()
-                    .forEach(comparison -> comparison.findDifference().ifPresent(findings));
-            return rowCount.sum();
+            return compareTables(
+                    tables, sourceReaders, index -> Session.ofConnection(targetReaders.getReader(index)), progress);
         }
+    }
+
+    /** Compares {@code tables} in the snapshot of {@code sourceReaders} with what the target session of each thread reads. */
+    @CanIgnoreReturnValue
+    long compareTables(
+            List<SourceObject> tables,
+            SnapshotReaders sourceReaders,
+            IntFunction<Session> targetSessions,
+            LongConsumer progress)
+            throws SQLException {
+        Map<TableLayout, TableComparison> comparisons = new LinkedHashMap<>();
+        for (SourceObject table : tables) {
+            TableLayout layout =
+                    TableLayout.readLayout(sourceReaders.getReader(0), table).withoutVirtualColumns();
+            TableLayout targetLayout =
+                    targetSessions.apply(0).executeRequest(cluster -> TableLayout.readLayout(cluster, table));
+            comparisons.put(layout, new TableComparison(layout, targetLayout.columns()));
+        }
+        var ranges = new KeyRanges(List.copyOf(comparisons.keySet()));
+        var rowCount = new LongAdder();
+        sourceReaders.runSteps(index -> {
+            Connection reader = sourceReaders.getReader(index);
+            KeyRanges.Range range = ranges.takeRange(reader);
+            if (range == null) {
+                return false;
+            }
+            try {
+                rowCount.add(requireNonNull(comparisons.get(range.layout()))
+                        .compareRange(Session.ofConnection(reader), targetSessions.apply(index), range.condition()));
+            } catch (SQLException error) {
+                throw range.layout().table().describeFailure(error);
+            }
+            progress.accept(rowCount.sum());
+            return true;
+        });
+        comparisons.values().forEach(comparison -> comparison.findDifference().ifPresent(findings));
+        return rowCount.sum();
     }
 
     private void startSnapshots(SnapshotReaders sourceReaders, SnapshotReaders targetReaders) throws SQLException {

@@ -1,97 +1,101 @@
 package io.blipdb.server.migration;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.blipdb.server.migration.Queries.executeStatement;
-import static io.blipdb.server.migration.Queries.queryRows;
-import static io.blipdb.sql.catalog.SqlQuoting.quoteString;
 
+import com.google.common.net.HostAndPort;
 import io.blipdb.server.migration.Finding.Severity;
-import io.blipdb.server.migration.SourceSchema.Definition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Copies databases from one snapshot of a running source into a cluster, on several threads. */
-public record DatabaseCopy(Connector source, Connector target, int threadCount, Consumer<Finding> findings) {
-    /** {@code positionStatement} makes a follower continue after the snapshot; it is null if the source has no binary log. */
-    public record Result(long rowCount, @Nullable String positionStatement, boolean isPositionSet) {}
+public record DatabaseCopy(
+        Connector source, HostAndPort sourceAddress, Connector target, int threadCount, Consumer<Finding> findings) {
+    /** {@code followingAdvice} tells the operator how the cluster continues after the snapshot, or why it cannot. */
+    public record Result(long rowCount, String followingAdvice) {}
 
-    /** Throws unless all rows were copied. A view or stored program that does not load is a finding. */
+    /** Throws unless all rows were copied. A table that then differs is a finding, as is a view or program that does not load. */
     public Result copyDatabases(List<String> requestedDatabases, LongConsumer progress) throws SQLException {
         try (var readers = new SnapshotReaders(source, threadCount)) {
-            List<String> databases = SourceObject.selectDatabases(readers.getReader(0), requestedDatabases);
-            SourceSchema schema = SourceSchema.readSchema(readers.getReader(0), databases);
-            checkTarget(databases);
+            Connection reader = readers.getReader(0);
+            List<String> databases = SourceObject.selectDatabases(reader, requestedDatabases);
+            SourceSchema earlierSchema = SourceSchema.readSchema(reader, databases);
+            checkTarget(
+                    databases,
+                    FollowerHandover.readHandover(
+                            reader, sourceAddress, databases, SourceLock.Position.readPosition(reader)));
             SourceLock.Position position;
             try (var lock = new SourceLock(source)) {
                 readers.startSnapshots();
                 position = lock.readPosition();
             }
+            var handover = FollowerHandover.readHandover(reader, sourceAddress, databases, position);
+            checkTarget(databases, handover);
+            // Its AUTO_INCREMENT counters also cover the rows that were inserted and deleted before the snapshot.
+            SourceSchema schema = readUnchangedSchema(databases, earlierSchema);
+            List<RetryingSession> writers = Stream.generate(() -> new RetryingSession(target))
+                    .limit(threadCount)
+                    .toList();
             try {
-                long rowCount = copyRows(readers, createTables(readers.getReader(0), schema), progress);
-                return finishCopy(databases, schema, position, rowCount);
+                var loader = new SchemaLoader(schema, writers.getFirst(), findings);
+                List<SourceObject> tables =
+                        loader.createTables(reader, new ColumnLiterals(reader, source::openWriter, findings));
+                long rowCount = copyRows(tables, readers, writers, progress);
+                new DatabaseComparison(source, target, threadCount, findings)
+                        .compareTables(tables, readers, writers::get, count -> progress.accept(rowCount + count));
+                var _ = readUnchangedSchema(databases, schema);
+                // Triggers must not see the copied rows.
+                loader.createRemainingObjects();
+                return new Result(rowCount, writers.getFirst().executeRequest(handover::setPosition));
             } catch (SQLException error) {
                 throw new SQLException(
                         "the copy is incomplete, so drop its databases from the target before you repeat it: "
                                 + error.getMessage(),
                         error);
+            } finally {
+                for (RetryingSession writer : writers) {
+                    writer.close();
+                }
             }
         }
     }
 
-    private void checkTarget(List<String> databases) throws SQLException {
+    private void checkTarget(List<String> databases, FollowerHandover handover) throws SQLException {
         try (Connection cluster = target.openWriter()) {
             List<String> existingNames = SourceObject.selectDatabases(cluster, List.of()).stream()
                     .filter(databases::contains)
                     .toList();
             checkArgument(existingNames.isEmpty(), "the target already has %s; nothing was copied", existingNames);
-            checkArgument(
-                    !FollowerStatus.readStatus(cluster).isRunning(),
-                    "the target follows a source; run STOP REPLICA first");
+            Optional<String> obstacle = handover.findObstacle(cluster);
+            checkArgument(obstacle.isEmpty(), "%s; nothing was copied", obstacle.orElse(""));
         }
     }
 
-    private List<TableLayout> createTables(Connection reader, SourceSchema schema) throws SQLException {
-        List<TableLayout> layouts = new ArrayList<>();
-        try (Connection cluster = target.openWriter()) {
-            for (String sql : schema.databaseStatements()) {
-                executeStatement(cluster, sql);
+    private SourceSchema readUnchangedSchema(List<String> databases, SourceSchema expected) throws SQLException {
+        try (Connection reader = source.openReader()) {
+            SourceSchema schema = SourceSchema.readSchema(reader, databases);
+            if (!schema.withoutCounters().equals(expected.withoutCounters())) {
+                throw new SQLException("a definition has changed on the source meanwhile");
             }
-            // A table's default can use a sequence of any database.
-            for (Definition definition : schema.definitions().stream()
-                    .filter(Definition::holdsRows)
-                    .sorted(Comparator.comparing(candidate -> candidate.object().isTable()))
-                    .toList()) {
-                SourceObject object = definition.object();
-                try {
-                    definition.createObject(cluster);
-                } catch (SQLException error) {
-                    throw describeFailure(object, error);
-                }
-                if (object.isTable()) {
-                    layouts.add(TableLayout.readLayout(reader, object));
-                } else {
-                    String nextValue = queryRows(reader, "SELECT next_not_cached_value FROM " + object.formatName())
-                            .getFirst()
-                            .getFirst();
-                    executeStatement(
-                            cluster, "DO SETVAL(%s, %d, 0)".formatted(object.formatName(), Long.parseLong(nextValue)));
-                }
-            }
+            return schema;
         }
-        return layouts;
     }
 
-    private long copyRows(SnapshotReaders readers, List<TableLayout> layouts, LongConsumer progress)
+    private long copyRows(
+            List<SourceObject> tables, SnapshotReaders readers, List<RetryingSession> writers, LongConsumer progress)
             throws SQLException {
+        List<TableLayout> layouts = new ArrayList<>();
+        for (SourceObject table : tables) {
+            layouts.add(TableLayout.readLayout(readers.getReader(0), table).withoutVirtualColumns());
+        }
         var ranges = new KeyRanges(layouts);
         var rowCount = new LongAdder();
         Set<SourceObject> tablesWithWarnings = ConcurrentHashMap.newKeySet();
@@ -100,69 +104,26 @@ public record DatabaseCopy(Connector source, Connector target, int threadCount, 
             if (range == null) {
                 return false;
             }
-            SourceObject table = range.layout().table();
-            try (Connection cluster = target.openWriter()) {
-                var inserter = new RowInserter(range.layout(), cluster, warning -> {
+            TableLayout layout = range.layout();
+            SourceObject table = layout.table();
+            // Each range takes the next of the target's addresses.
+            try (RetryingSession writer = writers.get(index)) {
+                var inserter = new RowInserter(layout, writer, warning -> {
                     if (tablesWithWarnings.add(table)) {
                         findings.accept(new Finding(Severity.DIFFERS, table.formatSubject(), warning));
                     }
                 });
-                range.layout().readRows(readers.getReader(index), range.condition(), row -> {
+                layout.readRows(readers.getReader(index), layout.listSelections(), range.condition(), row -> {
                     inserter.addRow(row);
                     rowCount.increment();
                 });
                 inserter.flushRows();
             } catch (SQLException error) {
-                throw describeFailure(table, error);
+                throw table.describeFailure(error);
             }
             progress.accept(rowCount.sum());
             return true;
         });
         return rowCount.sum();
-    }
-
-    private Result finishCopy(
-            List<String> databases, SourceSchema schema, SourceLock.@Nullable Position position, long rowCount)
-            throws SQLException {
-        try (Connection reader = source.openReader();
-                Connection cluster = target.openWriter()) {
-            if (!SourceSchema.readSchema(reader, databases).withoutCounters().equals(schema.withoutCounters())) {
-                throw new SQLException("a definition has changed on the source meanwhile");
-            }
-            createRemainingObjects(cluster, schema);
-            if (position == null) {
-                return new Result(rowCount, null, false);
-            }
-            String sql = "CHANGE REPLICATION SOURCE TO SOURCE_LOG_FILE = %s, SOURCE_LOG_POS = %d"
-                    .formatted(quoteString(position.file()), position.offset());
-            boolean hasSource = FollowerStatus.readStatus(cluster).hasSource();
-            if (hasSource) {
-                executeStatement(cluster, sql);
-            }
-            return new Result(rowCount, sql, hasSource);
-        }
-    }
-
-    /** Triggers must not see the copied rows. A view can read a later one, so errors count once a pass has created nothing. */
-    private void createRemainingObjects(Connection cluster, SourceSchema schema) {
-        List<Definition> remaining = new ArrayList<>(schema.definitions());
-        remaining.removeIf(Definition::holdsRows);
-        List<Finding> failures = new ArrayList<>();
-        do {
-            failures.clear();
-        } while (remaining.removeIf(definition -> {
-            try {
-                definition.createObject(cluster);
-                return true;
-            } catch (SQLException error) {
-                failures.add(Finding.ofError(Severity.FAILS, definition.object().formatSubject(), error));
-                return false;
-            }
-        }));
-        failures.forEach(findings);
-    }
-
-    private static SQLException describeFailure(SourceObject object, SQLException error) {
-        return new SQLException(object.formatSubject() + ": " + Finding.formatError(error), error);
     }
 }

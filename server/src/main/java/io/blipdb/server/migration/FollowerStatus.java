@@ -3,6 +3,7 @@ package io.blipdb.server.migration;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,6 +37,16 @@ record FollowerStatus(Map<String, String> values) {
 
     boolean isRunning() {
         return "Yes".equals(values.get("replica_sql_running"));
+    }
+
+    HostAndPort getSourceAddress() {
+        return HostAndPort.fromHost(values.getOrDefault("source_host", ""))
+                .withDefaultPort(Integer.parseInt(values.getOrDefault("source_port", "")));
+    }
+
+    boolean isAt(SourceLock.Position position) {
+        return position.file().equals(values.get("source_log_file"))
+                && Long.toString(position.offset()).equals(values.get("exec_source_log_pos"));
     }
 
     private boolean hasReached(SourceLock.Position position) {

@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**
- * Rehearses a dump and restore: it only reads the source, and executes what a dump would contain on a scratch database in
+ * Rehearses a copy: it only reads the source, and executes what a copy would on a scratch database in
  * memory. So the engine's own errors and warnings are the findings, apart from {@link MariaDbDifferences}.
  */
 public final class MigrationCheck {
@@ -38,10 +38,8 @@ public final class MigrationCheck {
                 Connection source = connector.openReader()) {
             scratch.startInMemory();
             try (Connection target = openTarget()) {
-                SchemaCheck schema = new SchemaCheck(source, target, findings);
-                List<SchemaCheck.LoadedTable> tables =
-                        schema.loadDatabases(SourceObject.selectDatabases(source, databases));
-                schema.loadAccounts();
+                List<SourceObject> tables = new SchemaCheck(source, target, findings)
+                        .loadSchema(SourceObject.selectDatabases(source, databases));
                 long rowCount = checkRows(tables, maxRowCount, threadCount);
                 // The first connection may have timed out meanwhile.
                 try (Connection laterSource = connector.openReader();
@@ -53,7 +51,7 @@ public final class MigrationCheck {
         }
     }
 
-    private long checkRows(List<SchemaCheck.LoadedTable> tables, long maxRowCount, int threadCount) {
+    private long checkRows(List<SourceObject> tables, long maxRowCount, int threadCount) {
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             List<CompletableFuture<Long>> rowCounts = tables.stream()
                     .map(table -> CompletableFuture.supplyAsync(() -> checkTable(table, maxRowCount), executor))
@@ -62,7 +60,7 @@ public final class MigrationCheck {
         }
     }
 
-    private long checkTable(SchemaCheck.LoadedTable table, long maxRowCount) {
+    private long checkTable(SourceObject table, long maxRowCount) {
         try (Connection source = connector.openReader();
                 Connection target = openTarget()) {
             return new RowCheck(table, source, target).checkRows(maxRowCount, findings);

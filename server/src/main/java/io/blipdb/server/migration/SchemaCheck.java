@@ -2,43 +2,45 @@ package io.blipdb.server.migration;
 
 import static io.blipdb.server.migration.Queries.executeStatement;
 import static io.blipdb.server.migration.Queries.queryRows;
-import static io.blipdb.server.migration.Queries.quoteName;
 import static io.blipdb.sql.catalog.SqlQuoting.quoteIdentifier;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.server.migration.Finding.Severity;
-import io.blipdb.sql.error.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the source's definitions and accounts on the scratch database {@code target}. */
 record SchemaCheck(Connection source, Connection target, Consumer<Finding> findings) {
     private static final String EXPRESSION_DEFAULT_QUERY = """
             SELECT column_name FROM information_schema.columns
             WHERE table_schema = ? AND table_name = ? AND extra LIKE '%DEFAULT_GENERATED%' ORDER BY ordinal_position""";
-    private static final ImmutableSet<String> PROGRAM_KINDS = ImmutableSet.of("PROCEDURE", "FUNCTION", "TRIGGER");
 
     private static final ImmutableSet<String> SYSTEM_USERS = ImmutableSet.of(
             "root", "mysql", "mariadb.sys", "mysql.infoschema", "mysql.session", "mysql.sys", "debian-sys-maint");
 
-    record LoadedTable(String database, String name) {
-        String formatName() {
-            return quoteName(database, name);
+    /** Returns the tables that the scratch database has accepted. */
+    List<SourceObject> loadSchema(List<String> databases) throws SQLException {
+        // Definitions name accounts as their definers, and grants name definitions.
+        List<String> accountNames = loadAccounts();
+        List<SourceObject> tables = loadDatabases(databases);
+        for (String name : accountNames) {
+            for (String sql : readStatements("grant to " + name, "SHOW GRANTS FOR " + name, "")) {
+                loadStatement("grant to " + name, sql);
+            }
         }
+        return tables;
     }
 
-    private record Definition(String subject, String database, String sql) {}
-
-    /** Returns the tables that the scratch database has accepted. */
-    List<LoadedTable> loadDatabases(List<String> databases) throws SQLException {
+    private List<SourceObject> loadDatabases(List<String> databases) throws SQLException {
         if (!SourceObject.canSeeAll(source)) {
             findings.accept(new Finding(Severity.UNCHECKED, "hidden objects", SourceObject.PRIVILEGE_ADVICE));
         }
-        List<LoadedTable> tables = new ArrayList<>();
+        List<SourceObject> tables = new ArrayList<>();
         List<Definition> views = new ArrayList<>();
         for (String database : databases) {
             String quotedName = quoteIdentifier(database);
@@ -49,20 +51,24 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                             .getLast())) {
                 executeStatement(target, "CREATE DATABASE IF NOT EXISTS " + quotedName);
             }
-            target.setCatalog(database);
             source.setCatalog(database);
-            for (SourceObject object : SourceObject.listObjects(source, database)) {
-                String kind = object.kind();
-                String subject = object.formatSubject();
-                for (String sql : readStatements(subject, object.formatShowCreate(), "CREATE ")) {
-                    reportMariaDbDifferences(subject, sql);
-                    if (kind.equals("VIEW")) {
-                        views.add(new Definition(subject, database, sql));
-                    } else if (PROGRAM_KINDS.contains(kind)) {
-                        loadProgram(kind, quoteName(database, object.name()), subject, sql);
-                    } else if (loadStatement(subject, sql) && kind.equals("TABLE")) {
-                        tables.add(new LoadedTable(database, object.name()));
-                        reportExpressionDefaults(subject, tables.getLast());
+            List<SourceObject> objects = SourceObject.listObjects(source, database);
+            for (SourceObject object : objects) {
+                Definition definition = readDefinition(object);
+                if (definition == null) {
+                    continue;
+                }
+                reportMariaDbDifferences(object.formatSubject(), definition.sql());
+                if (object.kind().equals("VIEW")) {
+                    views.add(definition);
+                } else if (loadDefinition(definition, findings)) {
+                    MissingFunctions.listFindings(definition, objects).forEach(findings);
+                    if (object.isTable()) {
+                        tables.add(object);
+                        reportExpressionDefaults(object);
+                    } else if (object.kind().equals("TRIGGER")) {
+                        // A copy loads the rows before the triggers.
+                        executeStatement(target, "DROP TRIGGER " + object.formatName());
                     }
                 }
             }
@@ -71,17 +77,34 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
         return tables;
     }
 
-    /** A program is parsed in the SQL mode of its creation. A trigger is dropped again, because a dump loads the rows before it. */
-    private void loadProgram(String kind, String name, String subject, String sql) throws SQLException {
-        String sqlMode =
-                queryRows(source, "SHOW CREATE " + kind + " " + name).getFirst().get(1);
-        executeStatement(target, "SET @previous_mode = @@sql_mode");
-        if (loadStatement(subject, "SET sql_mode = '" + sqlMode + "'")
-                && loadStatement(subject, sql)
-                && kind.equals("TRIGGER")) {
-            executeStatement(target, "DROP TRIGGER " + name);
+    private @Nullable Definition readDefinition(SourceObject object) {
+        try {
+            // The check only reads, so it takes MySQL's ENUM members as a dump does. The rows show a member that
+            // differs.
+            Connector noProbe = () -> {
+                throw new SQLException("the check creates no temporary table");
+            };
+            return new ColumnLiterals(source, noProbe, _ -> {})
+                    .restoreLiterals(Definition.readDefinition(source, object));
+        } catch (SQLException error) {
+            findings.accept(Finding.ofError(Severity.UNCHECKED, object.formatSubject(), error));
+            return null;
         }
-        executeStatement(target, "SET sql_mode = @previous_mode");
+    }
+
+    /** Returns whether the object was created. {@code failures} gets the error otherwise. */
+    @CanIgnoreReturnValue
+    private boolean loadDefinition(Definition definition, Consumer<Finding> failures) {
+        String subject = definition.object().formatSubject();
+        try {
+            definition
+                    .createObject(target)
+                    .forEach(warning -> findings.accept(new Finding(Severity.DIFFERS, subject, warning)));
+            return true;
+        } catch (SQLException error) {
+            failures.accept(Finding.ofError(Severity.FAILS, subject, error));
+            return false;
+        }
     }
 
     private void reportMariaDbDifferences(String subject, String definition) throws SQLException {
@@ -92,26 +115,27 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     }
 
     /** A backup job that works on MariaDB would lose these columns without an error. */
-    private void reportExpressionDefaults(String subject, LoadedTable table) throws SQLException {
+    private void reportExpressionDefaults(SourceObject table) throws SQLException {
         if (!Queries.isMariaDb(source)) {
             return;
         }
         for (List<String> column : queryRows(target, EXPRESSION_DEFAULT_QUERY, table.database(), table.name())) {
             findings.accept(new Finding(
                     Severity.DIFFERS,
-                    subject,
+                    table.formatSubject(),
                     "mydumper 0.10 omits column %s from a dump of BlipDB, as of MySQL 8, because its default is an expression; use mysqldump or mariadb-dump"
                             .formatted(quoteIdentifier(column.getFirst()))));
         }
     }
 
-    void loadAccounts() throws SQLException {
+    /** Returns the quoted names of the accounts that the scratch database has accepted. */
+    private List<String> loadAccounts() throws SQLException {
         List<List<String>> accounts;
         try {
             accounts = queryRows(source, "SELECT user, host FROM mysql.user ORDER BY 1, 2");
         } catch (SQLException error) {
             findings.accept(Finding.ofError(Severity.UNCHECKED, "accounts", error));
-            return;
+            return List.of();
         }
         List<String> loadedNames = new ArrayList<>();
         for (List<String> account : accounts) {
@@ -119,11 +143,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
                 loadAccount(account.getFirst(), account.getLast(), loadedNames);
             }
         }
-        for (String name : loadedNames) {
-            for (String sql : readStatements("grant to " + name, "SHOW GRANTS FOR " + name, "")) {
-                loadStatement("grant to " + name, sql);
-            }
-        }
+        return loadedNames;
     }
 
     /** MariaDB's roles have no host. */
@@ -150,25 +170,12 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
     }
 
     /** A view can read one that comes later, so errors count only once a pass has loaded none. */
-    private void loadViews(List<Definition> views) throws SQLException {
+    private void loadViews(List<Definition> views) {
         List<Definition> remainingViews = new ArrayList<>(views);
-        while (remainingViews.removeIf(this::tryLoadView)) {
+        while (remainingViews.removeIf(view -> loadDefinition(view, _ -> {}))) {
             // The next pass may find the views that this one has loaded.
         }
-        for (Definition view : remainingViews) {
-            target.setCatalog(view.database());
-            loadStatement(view.subject(), view.sql());
-        }
-    }
-
-    private boolean tryLoadView(Definition view) {
-        try {
-            target.setCatalog(view.database());
-            executeStatement(target, view.sql());
-            return true;
-        } catch (SQLException _) {
-            return false;
-        }
+        remainingViews.forEach(view -> loadDefinition(view, findings));
     }
 
     /** Returns the last value of each row of {@code query} that starts with {@code prefix}, or reports that one has none. */
@@ -196,9 +203,7 @@ record SchemaCheck(Connection source, Connection target, Consumer<Finding> findi
             findings.accept(Finding.ofError(Severity.FAILS, subject, error));
             return false;
         }
-        // Accounts are loaded after the programs that name them as definers.
-        queryRows(target, "SHOW WARNINGS").stream()
-                .filter(warning -> Integer.parseInt(warning.get(1)) != ErrorCode.NO_SUCH_USER.getNumber())
+        queryRows(target, "SHOW WARNINGS")
                 .forEach(warning -> findings.accept(new Finding(Severity.DIFFERS, subject, warning.getLast())));
         return true;
     }

@@ -46,7 +46,7 @@ final class SnapshotReaders implements AutoCloseable {
 
     /** Repeats {@code step} on each thread. The first failure stops the others after their current step. */
     void runSteps(Step step) throws SQLException {
-        var failure = new AtomicReference<@Nullable Exception>();
+        var failure = new AtomicReference<@Nullable Throwable>();
         try (ExecutorService executor = Executors.newFixedThreadPool(connections.size())) {
             IntStream.range(0, connections.size())
                     .forEach(index -> executor.execute(() -> {
@@ -54,12 +54,13 @@ final class SnapshotReaders implements AutoCloseable {
                             while (failure.get() == null && step.runStep(index)) {
                                 // The step has done the work.
                             }
-                        } catch (SQLException | RuntimeException error) {
+                        } catch (SQLException | RuntimeException | Error error) {
+                            // After an OutOfMemoryError, the other threads would finish without this step's rows.
                             failure.compareAndSet(null, error);
                         }
                     }));
         }
-        Exception error = failure.get();
+        Throwable error = failure.get();
         if (error != null) {
             throw error instanceof SQLException sqlError ? sqlError : new SQLException(error.toString(), error);
         }

@@ -28,7 +28,7 @@ final class SourceLock implements AutoCloseable {
     private final Connection connection;
 
     SourceLock(Connector source) throws SQLException {
-        connection = source.openConnection();
+        connection = source.openReader();
         try {
             // If this process hangs, the server ends the idle session and with it the lock.
             executeStatement(

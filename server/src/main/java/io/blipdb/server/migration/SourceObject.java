@@ -57,6 +57,10 @@ record SourceObject(String kind, String database, String name) {
         return Ascii.toLowerCase(kind) + " " + formatName();
     }
 
+    SQLException describeFailure(SQLException error) {
+        return new SQLException(formatSubject() + ": " + Finding.formatError(error), error);
+    }
+
     String formatShowCreate() {
         return "SHOW CREATE " + kind + " " + formatName();
     }

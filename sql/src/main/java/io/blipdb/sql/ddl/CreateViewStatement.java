@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.View;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
@@ -66,7 +67,7 @@ final class CreateViewStatement {
             context.authorizeTable(statement.name(), Privilege.DROP);
         }
         List<String> columnNames = getColumnNames();
-        context.executeEdit(editor -> {
+        Runnable addNotes = context.computeEdit(editor -> {
             View view = createView(name, columnNames, editor, context);
             if (replaces && editor.findTable(name) != null) {
                 throw new SqlException(ErrorCode.WRONG_OBJECT, name.database(), name.name(), "VIEW");
@@ -79,7 +80,10 @@ final class CreateViewStatement {
             }
             editor.putView(view);
             context.logStatement(editor, () -> CreateStatementText.formatViewReplacement(view));
+            Catalog catalog = editor.getOriginalCatalog();
+            return () -> ProgramStatements.noteMissingDefiner(view.definer(), catalog, context);
         });
+        addNotes.run();
     }
 
     /** ALTER VIEW keeps the algorithm, definer and security that it does not specify. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
+import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.PrivilegeScope;
 import io.blipdb.sql.account.RequiredPrivilege;
@@ -72,13 +73,10 @@ final class ProgramStatements {
         }
     }
 
-    /** MySQL creates a program whose definer does not exist yet, as a dump needs. */
-    static void noteMissingDefiner(ProgramOrigin origin, Catalog catalog, DefinitionContext context) {
-        if (catalog.getAccounts().findAccount(origin.definer()) == null) {
-            context.addNote(
-                    ErrorCode.NO_SUCH_USER,
-                    origin.definer().user(),
-                    origin.definer().host());
+    /** MySQL creates a view or program whose definer does not exist yet, as a dump needs. */
+    static void noteMissingDefiner(AccountName definer, Catalog catalog, DefinitionContext context) {
+        if (catalog.getAccounts().findAccount(definer) == null) {
+            context.addNote(ErrorCode.NO_SUCH_USER, definer.user(), definer.host());
         }
     }
 
@@ -145,7 +143,7 @@ final class ProgramStatements {
         if (statement.kind() == ProgramKind.FUNCTION && BuiltInFunctions.containsName(name.name())) {
             context.addNote(ErrorCode.NATIVE_FCT_NAME_COLLISION, name.name());
         }
-        noteMissingDefiner(result.created().origin(), result.catalog(), context);
+        noteMissingDefiner(result.created().origin().definer(), result.catalog(), context);
     }
 
     private static Routine buildRoutine(

@@ -68,7 +68,7 @@ final class TriggerStatements {
                     trigger.origin(),
                     () -> ProgramStatements.formatCreation(
                             formatDefinition(statement, trigger), owner != null, editor));
-            return () -> ProgramStatements.noteMissingDefiner(trigger.origin(), catalog, context);
+            return () -> ProgramStatements.noteMissingDefiner(trigger.origin().definer(), catalog, context);
         });
         noteWriter.run();
     }
