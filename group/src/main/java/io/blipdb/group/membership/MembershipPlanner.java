@@ -116,7 +116,10 @@ public final class MembershipPlanner {
                 : null;
     }
 
-    /** The view admits only the messages of its sessions, so none of an earlier release follows the version change. */
+    /**
+     * The view admits only the messages of its sessions, so none of a member of an earlier release follows the version change.
+     * Replicas report no version and do not count. One of an earlier release stops at that entry, so it answers nothing later.
+     */
     private boolean isViewUpgraded(Membership membership, int newestVersion) {
         Predicate<Peer> isUpgraded = peer -> peer.isInContact()
                 && peer.getStatus().supportedVersions().newest() >= newestVersion
@@ -125,6 +128,7 @@ public final class MembershipPlanner {
                         == membership.getSession(peer.getId()).sessionId();
         return peers.isQuorum(isUpgraded)
                 && membership.sessions().stream()
+                        .filter(session -> !Member.isLearnerId(session.memberId()))
                         .allMatch(session -> isUpgraded.test(peers.getPeer(session.memberId())));
     }
 

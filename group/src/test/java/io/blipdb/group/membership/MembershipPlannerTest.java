@@ -2,11 +2,15 @@ package io.blipdb.group.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.group.Learner;
+import io.blipdb.group.LearnerIdentity;
+import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
 import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.MembershipCodec;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Session;
 import io.blipdb.group.format.Voter;
 import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.order.EntryStreamer;
@@ -109,6 +113,24 @@ class MembershipPlannerTest {
         commitAndPlan();
 
         assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(VersionRange.CURRENT_VERSION);
+    }
+
+    @Test
+    void replicaInTheViewDoesNotDelayTheVersion() {
+        var identity = new LearnerIdentity("replica1", LearnerRole.REPLICA, 127, 1);
+        Membership initial = member.replica.getMembership();
+        List<Session> sessions = new ArrayList<>(initial.sessions());
+        sessions.add(new Session(identity.id(), 1, initial.viewId() + 1));
+        Membership earlier = initial.withRoster(initial.roster()
+                        .withLearner(new Learner(identity, "host", 1, 2, 3, "zone", Learner.DEFAULT_POOL)))
+                .withNextView(sessions)
+                .withClusterVersion(VersionRange.VERSION_5);
+        member.replica.appendEntry(new LogEntry(2, member.replica.getPromisedEpoch(), MembershipCodec.encode(earlier)));
+
+        commitAndPlan();
+
+        assertThat(member.replica.getMembership().clusterVersion()).isEqualTo(VersionRange.CURRENT_VERSION);
+        assertThat(member.replica.getMembership().getView().memberIds()).contains(identity.id());
     }
 
     private void appendVersion(int version) {
