@@ -11,6 +11,7 @@ import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.Trace;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +116,17 @@ class RouterKnownIssuesTest {
                 .isZero();
     }
 
+    @Test
+    @ExpectedFailure(issue = "large_outcome_closes_routed_writer", message = "the error of the insert.*but was: -1")
+    void insertWithManyWarningsOutlivesTheCrashOfItsNode() {
+        assertInsertOutlivesCrash(200);
+    }
+
+    @Test
+    void insertWithFewWarningsOutlivesTheCrashOfItsNode() {
+        assertInsertOutlivesCrash(2);
+    }
+
     /** The bug needs no router, only a connection that streams its results. */
     @Test
     @ExpectedFailure(issue = "streamed_read_waits_beyond_limit", message = "the error of the read.*but was: 1205")
@@ -127,6 +139,25 @@ class RouterKnownIssuesTest {
 
         assertThat(router.tryRequest(reader, read).errorNumber())
                 .as("the error of the read")
+                .isZero();
+    }
+
+    private void assertInsertOutlivesCrash(int duplicateCount) {
+        SimulatedClient writer = router.openClient();
+        SimulatedNode node = findNode(writer);
+        List<Runnable> resumeActions = cluster.getNodes().getNodes().stream()
+                .map(member -> ProcessFaults.stallDevice(member.getLogDevice()))
+                .toList();
+        CompletableFuture<Response> insert = ScriptedRouter.sendCommand(
+                writer,
+                COM_QUERY,
+                "INSERT IGNORE INTO shop.seat VALUES " + "(1, 100), ".repeat(duplicateCount) + "(3, 100)");
+        cluster.runFor(Duration.ofMillis(10));
+        node.kill();
+        resumeActions.forEach(Runnable::run);
+
+        assertThat(router.awaitResponse(insert).errorNumber())
+                .as("the error of the insert")
                 .isZero();
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
@@ -22,6 +23,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The growth limit, the rollbacks that it makes safe, and the waits that it makes unnecessary. */
 class SimulatedGrowthLimitTest {
+    /** The newcomer's file lacks the member that it replaces, as {@code config add-member --replace} writes it. */
+    @Test
+    @ExpectedFailure(issue = "replaced_member_does_not_see_newcomer", message = "needs the new member to run")
+    void replacedMemberAcceptsItsRunningSuccessor() {
+        try (var test = new ScriptedCluster(3)) {
+            List<Member> members =
+                    new ArrayList<>(test.cluster.findConfiguredMembers().subList(1, 3));
+            members.add(test.cluster.addNode(1));
+            test.cluster.startNode(test.cluster.getNode(3), members, StartMode.JOIN);
+
+            CompletableFuture<Void> change = test.cluster.changeMembersWithoutLimit(test.cluster.getNode(0), members);
+            test.simulation.awaitCondition("the change is answered", change::isDone);
+
+            assertThat(change).isCompleted();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 0, 4", "3, 0, 6", "3, 1, 4", "4, 0, 6", "4, 1, 4", "5, 1, 8", "5, 2, 6"})
     void growthEndsBeforeARestoredMinorityCouldServe(int founderCount, int stoppedCount, int maxMemberCount) {
