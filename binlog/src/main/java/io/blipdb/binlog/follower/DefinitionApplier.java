@@ -13,6 +13,7 @@ import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.rowevent.SourceRows;
 import io.blipdb.sql.type.Collation;
 import java.time.Duration;
 import java.util.List;
@@ -29,18 +30,23 @@ final class DefinitionApplier {
 
     private final ApplierSession session;
     private final long ownerToken;
+    private final ApplierSession.DefinitionListener ownerCheck;
 
     /** {@code session} must be new, and is left with the statement's settings. */
     DefinitionApplier(ApplierSession session, long ownerToken) {
         this.session = session;
         this.ownerToken = ownerToken;
+        ownerCheck = (transaction, _, _) -> new FollowerRecords(transaction).requireOwner(ownerToken);
     }
 
     /**
-     * Waits for the end of an online change. If that left its tables as they were, it failed or changed nothing that a
-     * repetition would change again.
+     * Only ALTER TABLE has several commits. If it has left its tables as they were when it has ended, it failed or changed
+     * nothing that a repetition would change again.
      */
-    boolean hasTakenEffect(StartedDefinition started) throws InterruptedException {
+    boolean hasTakenEffect(SourceDefinition definition, StartedDefinition started) throws InterruptedException {
+        if (!(definition.statement() instanceof SchemaStatement.AlterTable)) {
+            return true;
+        }
         while (true) {
             Catalog catalog = session.readCatalog();
             if (findTables(catalog, started.tableNames()).noneMatch(Table::isBeingReplaced)) {
@@ -51,19 +57,22 @@ final class DefinitionApplier {
         }
     }
 
+    /** Commits the table of a CREATE TABLE ... SELECT together with {@code rows}, unless IF NOT EXISTS skips it. */
+    void createTable(SourceDefinition definition, SourceRows rows, long timestampMillis) {
+        applySettings(definition, timestampMillis);
+        session.createTable(definition.sql(), rows, ownerCheck);
+    }
+
     void executeDefinition(SourceDefinition definition, String gtid, long timestampMillis) {
         QueryEvent query = definition.event();
-        DefinitionSettings settings = definition.translateSettings();
-        applySettings(query, settings, timestampMillis);
+        applySettings(definition, timestampMillis);
         if (definition.statement() instanceof SchemaStatement.CreateDatabase create) {
             Collation collation = SourceDefinition.getCollation(
                     "collation_server", query.settings().getServerCollationId());
             executeSetting("SET collation_server = " + collation.getName());
             if (definition.replacesDatabase()) {
                 // It records no progress: a later applier repeats it unless the CREATE DATABASE has committed.
-                session.executeText(
-                        "DROP DATABASE IF EXISTS " + SqlQuoting.quoteIdentifier(create.name()),
-                        (transaction, _, _) -> new FollowerRecords(transaction).requireOwner(ownerToken));
+                session.executeText("DROP DATABASE IF EXISTS " + SqlQuoting.quoteIdentifier(create.name()), ownerCheck);
             }
         }
         session.executeText(definition.sql(), (transaction, catalog, changedTables) -> {
@@ -82,7 +91,9 @@ final class DefinitionApplier {
         });
     }
 
-    private void applySettings(QueryEvent query, DefinitionSettings settings, long timestampMillis) {
+    private void applySettings(SourceDefinition definition, long timestampMillis) {
+        QueryEvent query = definition.event();
+        DefinitionSettings settings = definition.translateSettings();
         session.setSourceMariaDb(query.settings().isMariaDb());
         // For CREATE DATABASE, the event names the new database.
         if (session.readCatalog().findDatabase(query.database()) != null) {

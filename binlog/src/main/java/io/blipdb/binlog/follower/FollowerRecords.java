@@ -3,6 +3,7 @@ package io.blipdb.binlog.follower;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
+import io.blipdb.binlog.source.SourceConnection;
 import io.blipdb.binlog.source.SourcePosition;
 import io.blipdb.binlog.source.SourceSettings;
 import io.blipdb.replication.ColumnMask;
@@ -22,6 +23,7 @@ record FollowerRecords(Transaction transaction) {
     private static final byte[] PROGRESS_KEY = encodeKey('p');
     private static final byte[] HEARTBEAT_KEY = encodeKey('h');
     private static final byte[] SOURCE_TABLES_KEY = encodeKey('t');
+    private static final byte[] FIRST_CONNECTION_KEY = encodeKey('f');
 
     /**
      * Every commit of an applier certifies this record, so changing it fences that applier.
@@ -85,6 +87,20 @@ record FollowerRecords(Transaction transaction) {
         return requireNonNullElse(findRecord(SOURCE_TABLES_KEY, SourceTables.class), SourceTables.EMPTY);
     }
 
+    /** Returns the follower's first connection since its position was set. It has seen all events of any later session. */
+    @Nullable
+    SourceConnection findFirstConnection() {
+        return findRecord(FIRST_CONNECTION_KEY, SourceConnection.class);
+    }
+
+    void putFirstConnection(SourceConnection connection) {
+        transaction.put(FIRST_CONNECTION_KEY, CatalogCodec.encodeRecord(connection), ColumnMask.ALL);
+    }
+
+    void deleteFirstConnection() {
+        transaction.delete(FIRST_CONNECTION_KEY);
+    }
+
     void putSourceTables(SourceTables tables) {
         transaction.put(SOURCE_TABLES_KEY, CatalogCodec.encodeRecord(tables), ColumnMask.ALL);
     }
@@ -106,7 +122,8 @@ record FollowerRecords(Transaction transaction) {
     }
 
     void deleteAll() {
-        List.of(CONTROL_KEY, PROGRESS_KEY, HEARTBEAT_KEY, SOURCE_TABLES_KEY).forEach(transaction::delete);
+        List.of(CONTROL_KEY, PROGRESS_KEY, HEARTBEAT_KEY, SOURCE_TABLES_KEY, FIRST_CONNECTION_KEY)
+                .forEach(transaction::delete);
     }
 
     private <T extends Record> @Nullable T findRecord(byte[] key, Class<T> type) {

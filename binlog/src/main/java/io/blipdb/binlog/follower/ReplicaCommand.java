@@ -129,6 +129,9 @@ public final class ReplicaCommand implements ExecutableStatement {
                 ? position.gtidSet().equals(progress.position().gtidSet())
                 : position.equals(progress.position());
         records.putProgress(new Progress(position, isSamePoint ? progress.definition() : null));
+        if (!isSamePoint || !isSameServer) {
+            records.deleteFirstConnection();
+        }
     }
 
     /** Setting SOURCE_SSL to its other value also resets the options that depend on it. */

@@ -1,11 +1,15 @@
 package io.blipdb.binlog.follower;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Throwables;
 import io.blipdb.binlog.follower.FollowerRecords.Control;
 import io.blipdb.binlog.follower.FollowerRecords.Progress;
 import io.blipdb.binlog.follower.FollowerRecords.StartedDefinition;
 import io.blipdb.binlog.source.BinlogReader;
 import io.blipdb.binlog.source.QueryEvent;
+import io.blipdb.binlog.source.SourceConnection;
 import io.blipdb.binlog.source.SourceSettings;
 import io.blipdb.binlog.source.SourceTransaction;
 import io.blipdb.replication.Transaction;
@@ -17,6 +21,8 @@ import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.CatalogKeys;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.rowevent.SourceRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +62,7 @@ final class SourceApplier implements Runnable {
     private volatile boolean isConnected;
     private volatile long appliedTimestampMillis;
     private volatile String connectionError;
+    private @Nullable SourceConnection firstConnection;
 
     SourceApplier(
             TransactionManager manager,
@@ -131,10 +138,26 @@ final class SourceApplier implements Runnable {
                         .max()
                         .orElse(0);
                 if (!batch.isEmpty()) {
+                    if (firstConnection == null) {
+                        firstConnection = recordFirstConnection(reader.getConnection());
+                    }
                     applyBatch(batch, session);
                 }
             }
         }
+    }
+
+    /** Returns the stored first connection, which is {@code connection} if there was none. */
+    private SourceConnection recordFirstConnection(SourceConnection connection) {
+        return manager.executeBlocking(transaction -> {
+            var records = new FollowerRecords(transaction);
+            SourceConnection stored = records.findFirstConnection();
+            if (stored == null) {
+                records.requireOwner(ownerToken);
+                records.putFirstConnection(connection);
+            }
+            return requireNonNullElse(stored, connection);
+        });
     }
 
     /** A batch that fails is split, so that replication stops exactly before the transaction that causes it. */
@@ -142,12 +165,12 @@ final class SourceApplier implements Runnable {
         SourceTransaction first = batch.getFirst();
         QueryEvent definition = first.definition();
         try {
-            SourceDefinition translated = definition == null ? null : applyDefinition(definition, first);
-            session.applyRows(
-                    batch.stream()
-                            .flatMap(transaction -> transaction.rowEvents().stream())
-                            .toList(),
-                    (transaction, catalog) -> recordBatch(batch, translated, transaction, catalog));
+            SourceDefinition translated = definition == null ? null : SourceDefinition.translateEvent(definition);
+            if (translated == null) {
+                session.applyRows(collectRows(batch, null));
+            } else {
+                applyDefinition(translated, first, session);
+            }
         } catch (BinaryLogIsOnException _) {
             for (SourceTransaction transaction : batch) {
                 applyBatch(List.of(transaction), session);
@@ -171,6 +194,14 @@ final class SourceApplier implements Runnable {
             applyBatch(batch.subList(0, batch.size() / 2), session);
             applyBatch(batch.subList(batch.size() / 2, batch.size()), session);
         }
+    }
+
+    private SourceRows collectRows(List<SourceTransaction> batch, @Nullable SourceDefinition definition) {
+        return new SourceRows(
+                batch.stream()
+                        .flatMap(transaction -> transaction.rowEvents().stream())
+                        .toList(),
+                (transaction, catalog) -> recordBatch(batch, definition, transaction, catalog));
     }
 
     private void recordBatch(
@@ -197,32 +228,25 @@ final class SourceApplier implements Runnable {
                 batch.getFirst().definition() == null ? records.getProgress().definition() : null));
     }
 
-    /** Returns null for a statement that is skipped. */
-    private @Nullable SourceDefinition applyDefinition(QueryEvent event, SourceTransaction origin)
+    /** Applies all of {@code origin}, whose statement is {@code definition}. */
+    private void applyDefinition(SourceDefinition definition, SourceTransaction origin, ApplierSession rowSession)
             throws InterruptedException {
-        SourceDefinition definition = SourceDefinition.translateEvent(event);
-        if (definition == null) {
-            return null;
-        }
-        StartedDefinition started = manager.executeBlocking(
-                        transaction -> new FollowerRecords(transaction).getProgress())
-                .definition();
+        definition.rejectTemporaryTable(requireNonNull(firstConnection));
+        SourceRows rows = collectRows(List.of(origin), definition);
+        StartedDefinition started = readProgress().definition();
         try (ApplierSession session = sessionFactory.get()) {
             var applier = new DefinitionApplier(session, ownerToken);
-            if (started == null || !started.gtid().equals(origin.gtid()) || !applier.hasTakenEffect(started)) {
+            if (started == null
+                    || !started.gtid().equals(origin.gtid())
+                    || !applier.hasTakenEffect(definition, started)) {
                 Catalog catalog = session.readCatalog();
                 SourceDefinition applicable = definition.omitMissingTables(catalog);
                 if (applicable == null) {
-                    return null;
+                    rows = collectRows(List.of(origin), null);
+                } else if (executeDefinition(applicable, catalog, origin, applier)) {
+                    return;
                 }
-                manager.executeBlocking(transaction -> {
-                    DefinitionCheck.requireEqualEffect(applicable, catalog, transaction);
-                    return true;
-                });
-                applier.executeDefinition(
-                        ImpliedActions.addActions(applicable, catalog), origin.gtid(), origin.timestampMillis());
             }
-            return definition;
         } catch (SqlException failure) {
             if (!TRANSIENT_ERRORS.contains(failure.getCode())) {
                 // An operator's repair of the table must not pass for the statement's effect.
@@ -231,6 +255,27 @@ final class SourceApplier implements Runnable {
             }
             throw failure;
         }
+        rowSession.applyRows(rows);
+    }
+
+    /** Returns whether the rows and the position of {@code origin} have committed too. */
+    private boolean executeDefinition(
+            SourceDefinition definition, Catalog catalog, SourceTransaction origin, DefinitionApplier applier) {
+        manager.executeBlocking(transaction -> {
+            DefinitionCheck.requireEqualEffect(definition, catalog, transaction);
+            return true;
+        });
+        SourceDefinition completed = ImpliedActions.addActions(definition, catalog);
+        if (origin.rowEvents().isEmpty() || !(definition.statement() instanceof SchemaStatement.CreateTable)) {
+            applier.executeDefinition(completed, origin.gtid(), origin.timestampMillis());
+            return false;
+        }
+        applier.createTable(completed, collectRows(List.of(origin), definition), origin.timestampMillis());
+        return readProgress().position().equals(origin.end());
+    }
+
+    private Progress readProgress() {
+        return manager.executeBlocking(transaction -> new FollowerRecords(transaction).getProgress());
     }
 
     /** Returns null for a failure that a later attempt may not have. */

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.blipdb.binlog.source.QueryEvent;
 import io.blipdb.binlog.source.QuerySettings;
+import io.blipdb.binlog.source.SourceConnection;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.binlog.DefinitionSettings;
 import io.blipdb.sql.binlog.DefinitionSettings.ObjectKind;
@@ -88,7 +89,9 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                 || (statement instanceof SchemaStatement.CreateTable create && create.query() != null)) {
             throw createFormatError();
         }
-        return new SourceDefinition(event, sql, statement);
+        return statement instanceof SchemaStatement.DropTable drop && drop.temporary()
+                ? null
+                : new SourceDefinition(event, sql, statement);
     }
 
     private static boolean hasFailedForSomeNames(QueryEvent event) {
@@ -148,6 +151,27 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
         return appliedRenames.isEmpty()
                 ? null
                 : new SourceDefinition(event, text.toString(), new SchemaStatement.RenameTable(appliedRenames));
+    }
+
+    /**
+     * Throws error 1235 if the statement creates a temporary table, or may name one whose creation the follower has not
+     * seen. It has seen all events of the sessions that are later than {@code firstConnection}.
+     */
+    void rejectTemporaryTable(SourceConnection firstConnection) {
+        if ((statement instanceof SchemaStatement.CreateTable create && create.temporary())
+                || (statement instanceof SchemaStatement.CreateTableLike like && like.temporary())) {
+            throw SqlException.unsupported(
+                    "replicating a temporary table, which only a session without binlog_format = ROW logs");
+        }
+        SourceConnection user = event.temporaryTableUser();
+        if (user != null
+                && !user.isLaterThan(firstConnection)
+                && (statement instanceof SchemaStatement.TruncateTable
+                        || statement instanceof SchemaStatement.AlterTable
+                        || statement instanceof SchemaStatement.CreateTableLike)) {
+            throw SqlException.unsupported(
+                    "replicating a statement that may name a temporary table; skip it, and execute it here only if the table is permanent");
+        }
     }
 
     /** Throws error 1235 if the cluster lacks a setting on which the statement's object depends. */

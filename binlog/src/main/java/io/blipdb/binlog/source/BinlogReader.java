@@ -104,6 +104,11 @@ public final class BinlogReader implements AutoCloseable {
         return isConnected && failure.get() == null;
     }
 
+    /** Call it after {@link #pollBatch} has returned a transaction. */
+    public SourceConnection getConnection() {
+        return new SourceConnection(client.getMasterServerId(), client.getConnectionId());
+    }
+
     /**
      * Returns the next transactions, or none after {@code timeout}. One with a definition is returned alone. A failure
      * is thrown once everything before it has been returned. The previous batch must no longer be in use.

@@ -45,7 +45,7 @@ final class EventDecoder extends EventDeserializer {
     private final LongConsumer memoryReserver;
     private ChecksumType checksumType = ChecksumType.NONE;
     private boolean isMariaDb;
-    private long eventEndOffset;
+    private EventHeaderV4 latestHeader = new EventHeaderV4();
 
     EventDecoder(LongConsumer memoryReserver, BooleanSupplier hasUtcSystemZone) {
         super(
@@ -59,7 +59,8 @@ final class EventDecoder extends EventDeserializer {
         setEventDataDeserializer(EventType.GTID, new GtidEventDataDeserializer());
         setEventDataDeserializer(EventType.MARIADB_GTID, new MariadbGtidEventDataDeserializer());
         setEventDataDeserializer(
-                EventType.QUERY, input -> QueryEvent.deserialize(input, isMariaDb, hasUtcSystemZone.getAsBoolean()));
+                EventType.QUERY,
+                input -> QueryEvent.deserialize(latestHeader, input, isMariaDb, hasUtcSystemZone.getAsBoolean()));
         for (EventType type : EventType.values()) {
             if (EventType.isRowMutation(type)) {
                 RowEvent.Kind kind = EventType.isWrite(type)
@@ -75,7 +76,7 @@ final class EventDecoder extends EventDeserializer {
 
     /** Returns the position in the header of the latest event. */
     long getEventEndOffset() {
-        return eventEndOffset;
+        return latestHeader.getNextPosition();
     }
 
     /** The client reports the type of the events that precede the first format description. */
@@ -93,7 +94,7 @@ final class EventDecoder extends EventDeserializer {
         }
         byte[] headerBytes = input.read(HEADER_BYTES);
         EventHeaderV4 header = new EventHeaderV4Deserializer().deserialize(new ByteArrayInputStream(headerBytes));
-        eventEndOffset = header.getNextPosition();
+        latestHeader = header;
         if (header.getEventLength() > MAX_UNSPLIT_EVENT_BYTES) {
             memoryReserver.accept(header.getEventLength());
         }

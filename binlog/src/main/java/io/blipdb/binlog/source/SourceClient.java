@@ -1,6 +1,7 @@
 package io.blipdb.binlog.source;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.Event;
 import com.github.shyiko.mysql.binlog.network.protocol.ResultSetRowPacket;
 import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
 import java.io.IOException;
@@ -28,6 +29,10 @@ final class SourceClient extends BinaryLogClient {
         hasUtcSystemZone = "UTC".equals(new ResultSetRowPacket(readPacket()).getValue(0));
         readPacket(); // The end of the rows.
     }
+
+    /** The assembler tracks the GTIDs. The library reads MariaDB's domain as a signed number, and then fails to parse it. */
+    @Override
+    protected void updateGtidSet(Event event) {}
 
     private byte[] readPacket() throws IOException {
         byte[] packet = channel.read();

@@ -25,7 +25,7 @@ final class TransactionAssembler {
     private static final int IGNORABLE_EVENT_FLAG = 0x80;
     private static final String SAVEPOINT_PREFIX = "SAVEPOINT ";
     private static final String ROLLBACK_TO_PREFIX = "ROLLBACK TO ";
-    private static final Pattern TABLE_DEFINITION = Pattern.compile("(?i)(CREATE|DROP)\\b");
+    private static final Pattern TABLE_CREATION = Pattern.compile("(?i)CREATE\\b");
 
     private enum State {
         IDLE,
@@ -150,8 +150,9 @@ final class TransactionAssembler {
         } else if (sql.equals("ROLLBACK")) {
             rowEvents.clear();
             // A write in statement format is logged before ROLLBACK because it has changed a nontransactional table.
+            // So is MariaDB's DROP TABLE for a failed CREATE OR REPLACE ... SELECT, which no rollback undoes.
             if (definition != null
-                    && TABLE_DEFINITION.matcher(definition.decodeAsUtf8()).lookingAt()) {
+                    && TABLE_CREATION.matcher(definition.decodeAsUtf8()).lookingAt()) {
                 definition = null;
             }
             return true;

@@ -3,10 +3,8 @@ package io.blipdb.sql.binlog;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
-import io.blipdb.sql.rowevent.RowEvent;
-import java.util.List;
+import io.blipdb.sql.rowevent.SourceRows;
 import java.util.Set;
-import java.util.function.BiConsumer;
 
 /** A session without a client. Its methods block, and throw a SqlException or a TransactionException. */
 public interface ApplierSession extends AutoCloseable {
@@ -15,8 +13,13 @@ public interface ApplierSession extends AutoCloseable {
         void onDefinition(Transaction transaction, Catalog originalCatalog, Set<QualifiedName> changedTables);
     }
 
-    /** Commits {@code events} in one transaction with the writes of {@code bookkeeping}, which precedes them and may run repeatedly. */
-    void applyRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping);
+    void applyRows(SourceRows rows);
+
+    /**
+     * Executes the CREATE TABLE in {@code sql}, which commits together with {@code rows}. They are not applied if IF NOT
+     * EXISTS skips it.
+     */
+    void createTable(String sql, SourceRows rows, DefinitionListener listener);
 
     /** Selects MariaDB's meaning for the statements whose effect there has no syntax here. */
     void setSourceMariaDb(boolean isMariaDb);

@@ -2,6 +2,7 @@ package io.blipdb.sql.binlog;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ProgramDefinition;
@@ -9,6 +10,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
+import io.blipdb.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +110,7 @@ public record DefinitionSettings(
      * Returns {@code sqlMode} for a program. Any other statement runs once, and one server has accepted it, so it loses
      * the flags that could only make another server reject it.
      */
-    public static String restrictSqlMode(String sqlMode, ObjectKind kind) {
+    private static String restrictSqlMode(String sqlMode, ObjectKind kind) {
         if (kind == ObjectKind.PROGRAM) {
             return sqlMode;
         }
@@ -118,6 +120,34 @@ public record DefinitionSettings(
             flags.removeAll(ZERO_DATE_MODES);
         }
         return String.join(",", flags);
+    }
+
+    /**
+     * Returns the settings under which a replica gives a definition the meaning that it has in the cluster under {@code
+     * sqlMode} and {@code connectionCollation}. Its text is UTF-8.
+     *
+     * @throws SqlException 1235 if the replica lacks a collation that the object keeps
+     */
+    public static DefinitionSettings ofLoggedDefinition(
+            String sqlMode, Collation connectionCollation, String timeZone, ObjectKind kind, Dialect dialect) {
+        List<String> flags = splitFlags(restrictSqlMode(sqlMode, kind));
+        if (dialect == Dialect.MARIADB) {
+            // MariaDB detects no functional dependence, and would reject queries that are valid here.
+            flags.remove("ONLY_FULL_GROUP_BY");
+        }
+        if (kind.keepsCollation() && !dialect.hasEquivalent(connectionCollation)) {
+            throw SqlException.unsupported(
+                    "a view or stored program under collation_connection %s while the binary log has the dialect %s"
+                            .formatted(connectionCollation.getName(), dialect));
+        }
+        // The literals of a binary connection are text here, and a table's expressions are bound in utf8mb4.
+        Collation collation = kind.keepsCollation()
+                ? Values.inferType("", connectionCollation).collation()
+                : dialect.substituteCollation(
+                        connectionCollation.getCharacterSet() == CharacterSet.UTF8MB4
+                                ? connectionCollation
+                                : Collation.DEFAULT);
+        return new DefinitionSettings(String.join(",", flags), CharacterSet.UTF8MB4, collation, timeZone);
     }
 
     /** Returns the statement that gives a session these settings. It must be read with backslash escapes. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text in UTF-8, except within binary literals
  * @param database the default database, or empty
+ * @param hasAllSettings null in a record of cluster version 5 or earlier, whose event has fewer modes and collations
  * @param hasRows true if the rows that its commit writes do not follow from the text, and so are logged after it
  * @param namesDatabase true if {@code database} is instead the one that the statement creates, alters or drops
  */
@@ -25,8 +26,8 @@ public record LoggedStatement(
         Collation connectionCollation,
         Collation serverCollation,
         @Nullable Boolean hasRows,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDatabase) {
-    /** Every node must write the same bytes for a record of cluster version 5 or earlier, whose events have only these. */
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDatabase,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasAllSettings) {
     private static final ImmutableSet<String> VERSION_5_MODES = ImmutableSet.of(
             "REAL_AS_FLOAT",
             "PIPES_AS_CONCAT",
@@ -38,10 +39,17 @@ public record LoggedStatement(
             "STRICT_ALL_TABLES");
 
     public String getReplicaSqlMode() {
-        return Splitter.on(',')
-                .splitToStream(sqlMode)
-                .filter(VERSION_5_MODES::contains)
-                .collect(Collectors.joining(","));
+        return hasAllSettings != null
+                ? sqlMode
+                : Splitter.on(',')
+                        .splitToStream(sqlMode)
+                        .filter(VERSION_5_MODES::contains)
+                        .collect(Collectors.joining(","));
+    }
+
+    public int getReplicaCollationId(Dialect dialect) {
+        return dialect.getCollationId(
+                hasAllSettings != null ? connectionCollation : dialect.substituteCollation(connectionCollation));
     }
 
     public LoggedStatement withRows() {
@@ -55,7 +63,8 @@ public record LoggedStatement(
                 connectionCollation,
                 serverCollation,
                 true,
-                namesDatabase);
+                namesDatabase,
+                hasAllSettings);
     }
 
     public LoggedStatement withoutForeignKeyChecks() {
@@ -69,7 +78,8 @@ public record LoggedStatement(
                 connectionCollation,
                 serverCollation,
                 hasRows,
-                namesDatabase);
+                namesDatabase,
+                hasAllSettings);
     }
 
     public LoggedStatement withNamedDatabase(String name) {
@@ -83,6 +93,7 @@ public record LoggedStatement(
                 connectionCollation,
                 serverCollation,
                 hasRows,
-                true);
+                true,
+                hasAllSettings);
     }
 }

@@ -2,8 +2,10 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.LoggedStatement;
 import io.blipdb.sql.catalog.NameResolver;
@@ -17,7 +19,10 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.tree.SchemaStatement;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
+import io.blipdb.sql.rowevent.SourceRows;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -26,12 +31,37 @@ final class CreateTableAsSelect {
     /** {@code catalog} has the parents against which the rows were checked. */
     private record InsertedRows(Catalog catalog, long rowCount) {}
 
+    private interface RowWriter {
+        /** Returns the number of affected rows. */
+        long fillTable(Transaction transaction, Table table, DefinitionContext context);
+    }
+
     private final SchemaStatement.CreateTable statement;
-    private final SelectedColumns selection;
+    private final List<Column> selectedColumns;
+    private final RowWriter rowWriter;
+
+    /** A source logs the table's whole definition, and then {@code rows} instead of the query. */
+    CreateTableAsSelect(SchemaStatement.CreateTable statement, SourceRows rows) {
+        this.statement = statement;
+        selectedColumns = List.of();
+        rowWriter = (transaction, table, context) -> {
+            rows.bookkeeping()
+                    .accept(
+                            transaction,
+                            context.transactions()
+                                    .cache()
+                                    .getCatalog(transaction)
+                                    .withTable(table));
+            return context.session().fillTable(transaction, table, new Statement.ApplyRows(rows.events()));
+        };
+    }
 
     CreateTableAsSelect(SchemaStatement.CreateTable statement, PlanningContext planning) {
         this.statement = statement;
-        this.selection = SelectedColumns.describe(requireNonNull(statement.query()), planning);
+        SelectedColumns selection = SelectedColumns.describe(requireNonNull(statement.query()), planning);
+        selectedColumns = selection.columns();
+        rowWriter = (transaction, table, context) ->
+                context.session().fillTable(transaction, table, selection.createInsert(statement));
         if (planning.getCatalog()
                         .findTemporaryTable(
                                 new NameResolver(planning.getDefaultDatabase()).resolveTable(statement.name()))
@@ -71,8 +101,7 @@ final class CreateTableAsSelect {
                                         name,
                                         statement.ifExists(),
                                         context,
-                                        _ -> TableStatements.buildTable(
-                                                statement, selection.columns(), editor, context))),
+                                        _ -> TableStatements.buildTable(statement, selectedColumns, editor, context))),
                         (editor, prepared) -> prepared.ifPresent(
                                 table -> TableStatements.initializeCounter(editor, table, statement.options())));
     }
@@ -95,7 +124,7 @@ final class CreateTableAsSelect {
                         attemptCount,
                         transaction -> new InsertedRows(
                                 context.transactions().cache().getCatalog(transaction),
-                                context.session().fillTable(transaction, table, selection.createInsert(statement))),
+                                rowWriter.fillTable(transaction, table, context)),
                         (editor, rows) -> {
                             checkParentsUnchanged(table, rows.catalog(), editor.getOriginalCatalog());
                             return context.applyEdit(editor, _ -> publishTable(table, editor, context));

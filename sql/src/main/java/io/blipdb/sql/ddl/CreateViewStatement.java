@@ -79,7 +79,7 @@ final class CreateViewStatement {
                 editor.checkAvailableName(name);
             }
             editor.putView(view);
-            context.logStatement(editor, () -> CreateStatementText.formatViewReplacement(view));
+            context.logView(editor, () -> CreateStatementText.formatViewReplacement(view));
             Catalog catalog = editor.getOriginalCatalog();
             return () -> ProgramStatements.noteMissingDefiner(view.definer(), catalog, context);
         });

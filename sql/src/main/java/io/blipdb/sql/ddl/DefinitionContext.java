@@ -1,5 +1,7 @@
 package io.blipdb.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
@@ -8,6 +10,8 @@ import io.blipdb.sql.account.CredentialVault;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.binder.table.MariaDbGenerations;
+import io.blipdb.sql.binlog.DefinitionSettings;
+import io.blipdb.sql.binlog.DefinitionSettings.ObjectKind;
 import io.blipdb.sql.catalog.Database;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.ForeignKey;
@@ -190,7 +194,7 @@ record DefinitionContext(
 
     /** Logs the definition of a program with its definer, which a replica could not derive from the client's text. */
     void logProgram(CatalogEditor editor, ProgramOrigin origin, Supplier<String> text) {
-        logText(editor, text, origin.sqlMode());
+        logText(editor, text, origin.sqlMode(), ObjectKind.PROGRAM);
     }
 
     /** Checks that the session may add {@code foreignKeys} to the table {@code childName}. */
@@ -227,7 +231,11 @@ record DefinitionContext(
         checkAccountExists(editor);
         ParserOptions options = session.getParserOptions();
         String sqlMode = options.replaceModes(getVariableText("sql_mode"));
-        logText(editor, () -> ReplicaClause.replaceValues(session.getStatementText(), options), sqlMode);
+        logText(
+                editor,
+                () -> ReplicaClause.replaceValues(session.getStatementText(), options),
+                sqlMode,
+                ObjectKind.TABLE);
         T result = body.apply(editor);
         if (!session.admitDefinition(
                 editor.getTransaction(), editor.getOriginalCatalog(), editor.getChangedTableNames())) {
@@ -238,7 +246,12 @@ record DefinitionContext(
 
     /** Makes the result of {@code text}, which is written for the default syntax, what the binary log gets for {@code editor}. */
     void logStatement(CatalogEditor editor, Supplier<String> text) {
-        logText(editor, text, ParserOptions.removeModes(getVariableText("sql_mode")));
+        logText(editor, text, ParserOptions.removeModes(getVariableText("sql_mode")), ObjectKind.TABLE);
+    }
+
+    /** Like {@link #logStatement}, for the definition of a view. */
+    void logView(CatalogEditor editor, Supplier<String> text) {
+        logText(editor, text, ParserOptions.removeModes(getVariableText("sql_mode")), ObjectKind.VIEW);
     }
 
     static boolean logsForMariaDb(CatalogEditor editor) {
@@ -252,25 +265,34 @@ record DefinitionContext(
         }
     }
 
-    private void logText(CatalogEditor editor, Supplier<String> text, String sqlMode) {
+    private void logText(CatalogEditor editor, Supplier<String> text, String sqlMode, ObjectKind kind) {
         if (isLogged && editor.hasBinaryLog()) {
+            DefinitionSettings settings = DefinitionSettings.ofLoggedDefinition(
+                    sqlMode,
+                    Collation.forName(getVariableText("collation_connection")),
+                    session.getTimeZone().getId(),
+                    kind,
+                    Dialect.fromVariables(editor.getOriginalCatalog().getGlobalVariables()));
             byte[] bytes = SqlText.encode(text.get());
             if (logsForMariaDb(editor)) {
                 bytes = SqlText.encode(SourceDialect.ofOwnStatements(
-                                ParserOptions.ofSqlMode(sqlMode), Collation.DEFAULT, Dialect.MARIADB_NO_PAD_COLLATION)
+                                ParserOptions.ofSqlMode(sqlMode),
+                                settings.connectionCollation(),
+                                Dialect.MARIADB_NO_PAD_COLLATION)
                         .translateStatement(bytes));
             }
             editor.setLoggedStatement(new LoggedStatement(
                     bytes,
                     Strings.nullToEmpty(names.defaultDatabase()),
-                    sqlMode,
+                    settings.sqlMode(),
                     hasForeignKeyChecks(),
-                    session.getTimeZone().getId(),
+                    requireNonNull(settings.timeZone()),
                     Temporals.toMicros(session.getStatementTime()),
-                    Collation.forName(getVariableText("collation_connection")),
+                    settings.connectionCollation(),
                     getServerCollation(),
                     null,
-                    null));
+                    null,
+                    true));
         }
     }
 

@@ -25,6 +25,7 @@ import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement.ExistingTableAction;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableOptions;
+import io.blipdb.sql.rowevent.SourceRows;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,11 @@ final class TableStatements {
     private TableStatements() {}
 
     static void createTable(SchemaStatement.CreateTable statement, DefinitionContext context) {
+        SourceRows rows = context.session().findSourceRows();
+        if (rows != null) {
+            new CreateTableAsSelect(statement, rows).execute(context);
+            return;
+        }
         QualifiedName name = context.authorizeTable(statement.name(), Privilege.CREATE);
         storeNewTable(name, statement.ifExists(), context, editor -> {
             Table table = buildTable(statement, List.of(), editor, context);

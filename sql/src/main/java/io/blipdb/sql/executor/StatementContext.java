@@ -12,7 +12,8 @@ import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.EvaluationContext;
 import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.parser.ParserOptions;
-import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.parser.tree.Statement;
+import io.blipdb.sql.rowevent.SourceRows;
 import java.io.InputStream;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -170,6 +171,11 @@ public interface StatementContext extends EvaluationContext {
         return false;
     }
 
+    /** Returns the rows with which a followed source has filled the table that the statement creates. */
+    default @Nullable SourceRows findSourceRows() {
+        return null;
+    }
+
     /** Returns whether the statement comes from a followed MariaDB. */
     default boolean isFromMariaDb() {
         return false;
@@ -179,5 +185,5 @@ public interface StatementContext extends EvaluationContext {
     void lockNewName(QualifiedName oldName, Supplier<QualifiedName> newName);
 
     /** Executes {@code statement} on the unpublished {@code newTable} within {@code editTransaction}. Returns the row count. */
-    long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement);
+    long fillTable(Transaction editTransaction, Table newTable, Statement statement);
 }

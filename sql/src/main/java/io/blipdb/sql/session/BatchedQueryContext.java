@@ -14,7 +14,7 @@ import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.ValueClaim;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.parser.ParserOptions;
-import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.variable.StatementSettings;
 import io.blipdb.sql.type.codec.CellSelection;
@@ -182,7 +182,7 @@ final class BatchedQueryContext extends PlanContext implements ResultSink {
     }
 
     @Override
-    public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
+    public long fillTable(Transaction editTransaction, Table newTable, Statement statement) {
         throw new SessionRequiredException();
     }
 

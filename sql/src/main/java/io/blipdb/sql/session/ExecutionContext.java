@@ -25,7 +25,9 @@ import io.blipdb.sql.expression.LockedRows;
 import io.blipdb.sql.expression.SessionAccess;
 import io.blipdb.sql.expression.StatementInputs;
 import io.blipdb.sql.parser.ParserOptions;
+import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.WriteStatement;
+import io.blipdb.sql.rowevent.SourceRows;
 import io.blipdb.sql.session.command.CallCommand;
 import io.blipdb.sql.session.command.CommandContext;
 import io.blipdb.sql.session.lock.TableLocks;
@@ -425,7 +427,7 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
     }
 
     @Override
-    public long fillTable(Transaction editTransaction, Table newTable, WriteStatement statement) {
+    public long fillTable(Transaction editTransaction, Table newTable, Statement statement) {
         return new NestedWrite(session, control, getParameters()).fillTable(editTransaction, newTable, statement);
     }
 
@@ -611,6 +613,11 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
     @Override
     public boolean isFromSource() {
         return session.getClient() instanceof InternalSession;
+    }
+
+    @Override
+    public @Nullable SourceRows findSourceRows() {
+        return session.getClient() instanceof InternalSession applier ? applier.findNewTableRows() : null;
     }
 
     @Override

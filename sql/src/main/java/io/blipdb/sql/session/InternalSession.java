@@ -12,6 +12,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.rowevent.RowEvent;
+import io.blipdb.sql.rowevent.SourceRows;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.variable.SystemVariable;
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ final class InternalSession implements ApplierSession, Client {
     private volatile CompletableFuture<Boolean> response = new CompletableFuture<>();
     private volatile DefinitionListener listener = (_, _, _) -> {};
     private volatile boolean isSourceMariaDb;
+    private volatile @Nullable SourceRows newTableRows;
 
     InternalSession(SqlEngine engine, ScheduledExecutorService eventLoop, AccountIdentity account) {
         this.engine = engine;
@@ -42,9 +44,9 @@ final class InternalSession implements ApplierSession, Client {
     }
 
     @Override
-    public void applyRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping) {
-        BlockingTransactions.awaitCompletion(
-                CompletableFuture.runAsync(() -> commitRows(events, bookkeeping), engine::executeOnWorker));
+    public void applyRows(SourceRows rows) {
+        BlockingTransactions.awaitCompletion(CompletableFuture.runAsync(
+                () -> commitRows(rows.events(), rows.bookkeeping()), engine::executeOnWorker));
     }
 
     private void commitRows(List<RowEvent> events, BiConsumer<Transaction, Catalog> bookkeeping) {
@@ -68,6 +70,23 @@ final class InternalSession implements ApplierSession, Client {
         } finally {
             control.endPhase();
         }
+    }
+
+    @Override
+    public void createTable(String sql, SourceRows rows, DefinitionListener newListener) {
+        newTableRows = new SourceRows(
+                rows.events(),
+                (transaction, catalog) -> runFenced(() -> rows.bookkeeping().accept(transaction, catalog)));
+        try {
+            executeText(sql, newListener);
+        } finally {
+            newTableRows = null;
+        }
+    }
+
+    @Nullable
+    SourceRows findNewTableRows() {
+        return newTableRows;
     }
 
     @Override
@@ -106,8 +125,12 @@ final class InternalSession implements ApplierSession, Client {
 
     @Override
     public void onDefinition(Transaction transaction, Catalog originalCatalog, Set<QualifiedName> changedTables) {
+        runFenced(() -> listener.onDefinition(transaction, originalCatalog, changedTables));
+    }
+
+    private static void runFenced(Runnable action) {
         try {
-            listener.onDefinition(transaction, originalCatalog, changedTables);
+            action.run();
         } catch (FencedException _) {
             throw new SqlException(ErrorCode.QUERY_INTERRUPTED);
         }

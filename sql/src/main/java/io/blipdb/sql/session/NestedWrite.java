@@ -8,7 +8,6 @@ import io.blipdb.sql.ddl.edit.LockedSourceException;
 import io.blipdb.sql.executor.ResultSink;
 import io.blipdb.sql.parser.tree.SessionStatement;
 import io.blipdb.sql.parser.tree.Statement;
-import io.blipdb.sql.parser.tree.WriteStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.PlanRequest;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class NestedWrite implements ResultSink {
     }
 
     /** Returns the number of rows that {@code statement} affects in {@code newTable}, which no catalog has yet. */
-    long fillTable(Transaction transaction, Table newTable, WriteStatement statement) {
+    long fillTable(Transaction transaction, Table newTable, Statement statement) {
         Catalog catalog =
                 session.getEngine().getLocalCatalog().getAtSnapshot(transaction).withTable(newTable);
         Plan plan = planStatement(catalog, statement);

@@ -34,16 +34,16 @@ final class DefinitionCorpus {
         assertThat(scenarios).isNotEmpty();
         for (Scenario scenario : scenarios) {
             String database = "shop" + scenarios.indexOf(scenario);
+            String error = "";
             try (Connection connection = origin.openConnection()) {
                 executeScript(connection, "SET sql_mode = DEFAULT; CREATE DATABASE %1$s; USE %1$s".formatted(database));
                 for (String statement : scenario.statements()) {
-                    assertions
-                            .assertThatCode(() -> executeSql(connection, statement))
-                            .as("%s: %s", scenario.name(), statement)
-                            .doesNotThrowAnyException();
+                    executeSql(connection, statement);
                 }
+            } catch (SQLException refusal) {
+                error = refusal.getMessage();
             }
-            String error = replication.call();
+            error += replication.call();
             if (!scenario.expectedError().isEmpty()) {
                 assertions.assertThat(error).as(scenario.name()).containsPattern(scenario.expectedError());
             } else if (error.isEmpty()) {

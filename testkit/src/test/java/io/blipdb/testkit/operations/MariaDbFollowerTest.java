@@ -881,8 +881,23 @@ class MariaDbFollowerTest {
         assertUpdateWithTriggerIsFollowed("LOCATE('0', price)");
     }
 
+    @Test
+    void errorForAStaleVirtualValueDoesNotAdviseStoringIt() throws Exception {
+        followed.getSource().executeSql(formatUpdateWithTrigger("LOCATE('0', price)"));
+
+        assertThat(followed.waitForPosition(followed.getSource().readLogEnd()))
+                .contains("shop.sale.total", "stale", "compare the source's row")
+                .doesNotContain("STORED");
+    }
+
     private void assertUpdateWithTriggerIsFollowed(String expression) throws Exception {
-        followScript("""
+        followScript(formatUpdateWithTrigger(expression));
+
+        assertEqualRows("SELECT * FROM shop.sale");
+    }
+
+    private static String formatUpdateWithTrigger(String expression) {
+        return """
                 USE shop;
                 CREATE TABLE sale (id INT PRIMARY KEY, price INT, quantity INT, total INT AS (%s));
                 INSERT INTO sale (id, price) VALUES (1, 1);
@@ -890,9 +905,7 @@ class MariaDbFollowerTest {
                 SET sql_log_bin = 0;
                 CREATE TRIGGER add_fee BEFORE UPDATE ON sale FOR EACH ROW SET NEW.price = NEW.price + 100;
                 SET sql_log_bin = 1;
-                UPDATE seat STRAIGHT_JOIN sale USING (id) SET quantity = 5""".formatted(expression));
-
-        assertEqualRows("SELECT * FROM shop.sale");
+                UPDATE seat STRAIGHT_JOIN sale USING (id) SET quantity = 5""".formatted(expression);
     }
 
     private void assertScriptStopsReplication(String script, String expectedMessage) throws Exception {

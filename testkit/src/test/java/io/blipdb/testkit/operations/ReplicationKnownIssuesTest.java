@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs in which replication from or to a real server stops at valid input. */
@@ -213,6 +214,15 @@ class ReplicationKnownIssuesTest {
 
             assertReplicaReaches(replica, executeSql(connection, "SHOW BINARY LOG STATUS"));
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @ExpectedFailure(issue = "replica_view_loses_collation_of_cast", message = "the replica's rows")
+    void castInAViewKeepsItsCollationOnTheReplica(Product product) throws Exception {
+        assertReplicaApplies(product, """
+                SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
+                CREATE SQL SECURITY INVOKER VIEW german AS SELECT CAST('ß ' AS CHAR) = 'ss' AS is_equal""", "SELECT * FROM shop.german");
     }
 
     private void assertReplicaApplies(String script) throws Exception {

@@ -202,6 +202,99 @@ class SourceDialectTest {
         assertEqualTable();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void temporaryTableThatPrecedesThePositionStopsReplication(Product product) throws Exception {
+        createDatabase(product);
+        assertThat(applyScript("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)"))
+                .isEmpty();
+        try (Connection session = followed.getSource().openConnection()) {
+            Operator.executeScript(
+                    session, "USE " + database + "; SET binlog_format = STATEMENT; CREATE TEMPORARY TABLE t (id INT)");
+            followed.startAt(followed.getSource().readLogEnd());
+
+            for (String statement : List.of("TRUNCATE t", "ALTER TABLE t ADD n INT", "CREATE TABLE u LIKE t")) {
+                executeSql(session, statement);
+                assertThat(applyScript("DO 0")).contains(statement, "temporary table");
+            }
+            executeSql(session, "DROP TEMPORARY TABLE t");
+        }
+
+        assertThat(applyScript("DO 0")).isEmpty();
+        assertEqualTable();
+    }
+
+    @Test
+    void failedReplacementDropsTheTable() throws Exception {
+        createDatabase(Product.MARIADB);
+        executeOnSource("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)");
+        assertThatThrownBy(() -> executeOnSource(
+                        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY) SELECT 2 AS id UNION ALL SELECT 2"))
+                .hasMessageContaining("Duplicate entry");
+
+        assertThat(applyScript("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)"))
+                .isEmpty();
+        assertEqualTable();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void tableOfAQueryDoesNotExistWithoutItsRows(Product product) throws Exception {
+        createDatabase(product);
+
+        assertThat(applyScript("SET sql_mode = ''; CREATE TABLE t (state ENUM('', 'sold')) SELECT 'other' AS state"))
+                .contains("CREATE TABLE");
+        assertThat(executeSql(followed.getNode(), "SHOW TABLES FROM " + database))
+                .isEmpty();
+    }
+
+    @Test
+    void interruptedDefinitionOfATriggerIsNotRepeated() throws Exception {
+        createDatabase(Product.MARIADB);
+        executeSql(followed.getNode(), "STOP REPLICA");
+        executeOnSource("CREATE TABLE t (id INT); "
+                + "CREATE TRIGGER copy BEFORE INSERT ON t FOR EACH ROW SET @id = NEW.id; DROP TRIGGER copy; "
+                        .repeat(150)
+                + "INSERT INTO t VALUES (1)");
+        List<String> end = followed.getSource().readLogEnd();
+
+        try (Connection connection = Operator.openConnection(followed.getNode())) {
+            executeSql(connection, "START REPLICA");
+            for (int round = 0; round < 12; round++) {
+                String position = SourceServer.readReplicaStatus(connection).get("Exec_Source_Log_Pos");
+                Operator.waitUntil("replication advances", () -> {
+                    Map<String, String> status = SourceServer.readReplicaStatus(connection);
+                    assertThat(status.get("Last_Error")).isEmpty();
+                    return !status.get("Exec_Source_Log_Pos").equals(position) || position.equals(end.get(1));
+                });
+                Operator.executeScript(connection, "STOP REPLICA; START REPLICA");
+            }
+        }
+
+        assertThat(followed.waitForPosition(end)).isEmpty();
+        assertEqualTable();
+    }
+
+    @Test
+    void largeGtidDomainIsFollowed() throws Exception {
+        try (var pair = new FollowedSource(Product.MARIADB, directory.resolve("domain"), "UTC")) {
+            executeSql(pair.getNode(), "STOP REPLICA");
+            executeSql(
+                    pair.getNode(),
+                    "CHANGE REPLICATION SOURCE TO SOURCE_GTID_SET = '%s'"
+                            .formatted(pair.getSource().readGtidSet()));
+            for (String name : List.of("first", "second")) {
+                pair.getSource()
+                        .executeSql("SET gtid_domain_id = 4000000000; CREATE DATABASE " + name + "; FLUSH BINARY LOGS");
+                executeSql(pair.getNode(), "START REPLICA");
+
+                assertThat(pair.waitForPosition(pair.getSource().readLogEnd())).isEmpty();
+                assertThat(executeSql(pair.getNode(), "SHOW DATABASES")).contains(name);
+                executeSql(pair.getNode(), "STOP REPLICA");
+            }
+        }
+    }
+
     @Test
     void twoPhaseAlterThatFailsIsNotApplied() throws Exception {
         createDatabase(Product.MARIADB);

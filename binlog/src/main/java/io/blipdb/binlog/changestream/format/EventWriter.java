@@ -176,8 +176,9 @@ public final class EventWriter {
         variables.writeInteger(SqlModeBits.encodeSqlMode(statement.getReplicaSqlMode()), 8);
         variables.writeInteger(CHARACTER_SETS_VARIABLE, 1);
         variables.writeInteger(Collation.UTF8MB4_GENERAL_CI.getId(), 2);
-        variables.writeInteger(dialect.getCollationId(statement.connectionCollation()), 2);
-        variables.writeInteger(dialect.getCollationId(statement.serverCollation()), 2);
+        variables.writeInteger(statement.getReplicaCollationId(dialect), 2);
+        variables.writeInteger(
+                dialect.substituteCollation(statement.serverCollation()).getId(), 2);
         variables.writeInteger(TIME_ZONE_VARIABLE, 1);
         ZoneId zone = ZoneId.of(statement.timeZoneId()).normalized();
         variables.writeSizedBytes((zone.equals(ZoneOffset.UTC) ? "+00:00" : zone.getId()).getBytes(UTF_8), 1);

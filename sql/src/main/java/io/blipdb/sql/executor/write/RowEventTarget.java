@@ -135,7 +135,7 @@ final class RowEventTarget {
                             column -> isStored(column.getColumn())
                                     && (oldRow != null || containsColumn(afterColumns, column.getPosition())));
             if (image != null) {
-                requireEqualVirtualValues(row, image);
+                requireEqualVirtualValues(row, image, oldRow != null);
             }
             if (oldRow != null) {
                 writer.updateRow(oldRow, row, context);
@@ -155,7 +155,7 @@ final class RowEventTarget {
      * MariaDB logs the values of virtual columns, and some of its functions give other results than MySQL's. A logged value
      * can precede a trigger's change, so only the columns that can differ are compared.
      */
-    private void requireEqualVirtualValues(@Nullable Object[] row, @Nullable Object[] image) {
+    private void requireEqualVirtualValues(@Nullable Object[] row, @Nullable Object[] image, boolean isUpdate) {
         if (comparedVirtualColumns == null) {
             comparedVirtualColumns = IntStream.range(0, positions.length)
                     .filter(index -> needsComparison(table.getColumns().get(positions[index])))
@@ -168,10 +168,13 @@ final class RowEventTarget {
             if (!sourceColumns.get(index).matchesComputedValue(row[position], image[position])) {
                 throw SqlException.withMessage(
                         ErrorCode.REPLICA_CONVERSION_FAILED,
-                        "Virtual column %s.%s gets another value here than on the source; change its expression here, or add it again as STORED"
+                        "Virtual column %s.%s gets another value here than on the source; %s"
                                 .formatted(
                                         table.getQualifiedName(),
-                                        table.getColumns().get(position).name()));
+                                        table.getColumns().get(position).name(),
+                                        isUpdate
+                                                ? "the logged value can be stale after a multi-table UPDATE with a trigger, so compare the source's row: if it agrees, make the transaction's changes here and skip it, and otherwise change the expression here"
+                                                : "change its expression here"));
             }
         }
     }
