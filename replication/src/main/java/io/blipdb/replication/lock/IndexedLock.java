@@ -3,6 +3,7 @@ package io.blipdb.replication.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A granted or awaited lock in a {@link LockIndex}, with the state that its request had when it was added. Immutable. */
@@ -15,6 +16,10 @@ final class IndexedLock {
 
     /** Bounds the number of categories. */
     private static final int MAX_COMMON_BYTES = 64;
+
+    /** After ROLLBACK TO SAVEPOINT, reservations of one transaction can differ only in their amounts. */
+    private static final Comparator<@Nullable Escrow> ESCROW_ORDER =
+            Comparator.nullsFirst(Comparator.comparingInt(Escrow::writeIndex).thenComparing(Escrow::amount));
 
     final LockHolder holder;
     final Lock lock;
@@ -85,7 +90,10 @@ final class IndexedLock {
         return isOrderedByEscrow() ? requireNonNull(lock.escrow()).transactionId() : 0;
     }
 
-    /** Orders the locks of one category. The requests for equal keys are in queue order, unless they await escrows. */
+    /**
+     * Orders the locks of one category. The requests for equal keys are in queue order, unless they await escrows. Only equal locks
+     * of one holder may compare as equal, since a removal takes any such entry.
+     */
     static int compare(IndexedLock first, IndexedLock second) {
         int order = compareKeys(first.lock, second.lock);
         order = order != 0 ? order : Long.compare(first.getEscrowId(), second.getEscrowId());
@@ -96,12 +104,7 @@ final class IndexedLock {
             return QueuedRequest.QUEUE_ORDER.compare(first.request, second.getRequest());
         }
         order = Integer.compare(first.holder.slot, second.holder.slot);
-        return order != 0 ? order : Integer.compare(first.getWriteIndex(), second.getWriteIndex());
-    }
-
-    private int getWriteIndex() {
-        Escrow escrow = lock.escrow();
-        return escrow == null ? 0 : escrow.writeIndex();
+        return order != 0 ? order : ESCROW_ORDER.compare(first.lock.escrow(), second.lock.escrow());
     }
 
     static int compareKeys(Lock first, Lock second) {

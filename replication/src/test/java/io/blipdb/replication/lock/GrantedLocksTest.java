@@ -3,6 +3,7 @@ package io.blipdb.replication.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,34 @@ class GrantedLocksTest {
                 granted.removeLocks(holder, index -> index % divisor == 0);
             }
         }
+    }
+
+    /** The reservations differ only in their amounts, as after ROLLBACK TO SAVEPOINT. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void keyLockTreeRemovesOnlyTheReleasedReservation(int releasedIndex) {
+        var registry = new HolderRegistry();
+        var holder = new LockHolder(1, 0, OwnerIdentity.NONE);
+        registry.addHolder(holder);
+        var granted = new GrantedLocks(1024, registry);
+        Lock increment = Lock.ofKey(createRandomKey(100, 0), RowLockMode.INCREMENT);
+        List<Lock> reservations = IntStream.range(0, 3)
+                .mapToObj(amount -> increment.withEscrow(new Escrow(1, 0, new RowKey(new byte[] {(byte) amount}))))
+                .toList();
+        reservations.forEach(lock -> granted.addLock(holder, lock));
+        Lock table = Lock.ofTable(100, RowLockMode.SHARED);
+        for (int index = 0; index < 1000; index++) {
+            granted.recordBlockedSearch(table);
+        }
+        granted.prepareSearch(table);
+        assertThat(granted.needsScan(table)).as("the tree is missing").isFalse();
+
+        granted.removeLocks(holder, index -> index == releasedIndex);
+
+        assertThat(reservations)
+                .filteredOn(lock -> granted.hasConflict(lock.toWaitOnly(), (_, _) -> true))
+                .hasSize(2)
+                .doesNotContain(reservations.get(releasedIndex));
     }
 
     private static Set<Map.Entry<LockHolder, Lock>> listOverlappingLocks(List<LockHolder> holders, Lock probe) {
