@@ -7,3 +7,4 @@
 **Fix.** The connection closes, as for any commit whose outcome cannot be stated.
 
 **Test.** `CurrentPrivilegesTest.killedWaitForANodeClosesTheConnection`.
+`LoginSafetyTest` asserted the success with a warning, and now asserts the closed connection and the commit.

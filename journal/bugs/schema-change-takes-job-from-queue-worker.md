@@ -10,3 +10,11 @@ and the replay chose job 1, so the worker got 1213 and lost job 2.
 **Test.** `QueueWorkerLockTest.replayKeepsTheJobThatSkipLockedHasChosen`.
 
 **Cost.** A direct session also records 8 bytes for each row that it locks with `SKIP LOCKED`.
+
+## The first fix gave a wrong answer
+
+An independent test of it (`replay_finds_no_seat_with_skip_locked`) changed a value that a procedure had read into a variable. The replay searched another section, could choose only the original's seat, and committed "sold out".
+`UpdatedParentDeletionTest` also failed, because a replay repeated an empty result and then deleted the child that it had missed.
+
+A replay now fails with 1213 unless it finds every row of the original again, which also holds for moves. If the original found none, a local replay may choose any. A move may not, because it already holds the rows of later statements,
+so a routed call that found nothing, moves, and meanwhile reads another filter value still finds nothing. `QueueWorkerLockTest.replayForAnotherQueueDoesNotMissItsJobs` failed in both cases.

@@ -10,3 +10,6 @@ at once, which keeps their routed sessions movable. That fact travels with the s
 **Test.** `CursorTest.unknownDriverGetsACursorForAnyResult` failed for every result below 128 KiB.
 
 **Cost.** A routed session of any other driver cannot move between the execution and the last fetch of a small result, as was true of a large one. Such a query takes a second round trip, as on MySQL.
+
+**A regression of the first fix**, found by an independent test (`waiting_cursors_exhaust_statement_memory`): each cursor reserved its 640 KiB before its statement waited for row locks, so 186 waiters took all statement memory.
+It now reserves that when it needs its file. `CursorTest.cursorsOfWaitingStatementsNeedLittleMemory` covers it.

@@ -125,7 +125,7 @@ final class ConnectionOutput implements Client {
         if (acceptsCursor
                 && !responses.getCapabilities().contains(Capabilities.ACCEPTS_DECLINED_CURSOR)
                 && !session.isInCall()
-                && !tryOpenCursor()) {
+                && !tryOpenCursor(false)) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES, "the statements of this node leave no memory for a cursor");
         }
@@ -152,7 +152,7 @@ final class ConnectionOutput implements Client {
         // A session with a cursor cannot move, so a client that can do without gets one only for a result above the
         // buffer.
         if (acceptsCursor && !session.isInCall()) {
-            var _ = tryOpenCursor();
+            var _ = tryOpenCursor(true);
         }
         ResultCursor filledCursor = cursor;
         if (filledCursor != null) {
@@ -289,9 +289,9 @@ final class ConnectionOutput implements Client {
         return preview;
     }
 
-    private boolean tryOpenCursor() {
+    private boolean tryOpenCursor(boolean isLarge) {
         acceptsCursor = false;
-        ResultCursor opened = ResultCursor.tryOpen(engine);
+        ResultCursor opened = ResultCursor.tryOpen(engine, isLarge);
         if (opened != null) {
             cursor = opened;
             runOnEventLoop(() -> connection.addCursor(opened));

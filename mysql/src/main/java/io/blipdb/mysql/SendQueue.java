@@ -4,21 +4,26 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.blipdb.storage.NativeFunction;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 
 /** The output of a socket that the peer's TCP has not acknowledged. A closed socket answers data with a reset instead. */
 final class SendQueue {
     /** See tcp(7). */
     private static final long SIOCOUTQ = 0x5411;
 
-    private static final NativeFunction IOCTL = new NativeFunction("ioctl", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    @SuppressWarnings("restricted")
+    private static final MethodHandle IOCTL = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("ioctl"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+                    Linker.Option.firstVariadicArg(2));
 
     private SendQueue() {}
 
@@ -33,10 +38,10 @@ final class SendQueue {
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment sizeBytes = arena.allocate(JAVA_INT);
-            return IOCTL.call(nativeChannel.fd().intValue(), SIOCOUTQ, sizeBytes) == 0
+            return (int) IOCTL.invokeExact(nativeChannel.fd().intValue(), SIOCOUTQ, sizeBytes) == 0
                     && sizeBytes.get(JAVA_INT, 0) == 0;
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("The native call ioctl failed", failure);
         }
     }
 }

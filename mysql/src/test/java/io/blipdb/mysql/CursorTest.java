@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mysql.cj.jdbc.result.ResultSetImpl;
 import com.mysql.cj.protocol.a.result.ResultsetRowsCursor;
+import io.blipdb.mysql.statement.ResultCursor;
+import io.blipdb.sql.executor.MemoryAccount;
 import java.sql.ResultSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +66,16 @@ class CursorTest {
             assertThat(rows.next()).isFalse();
             assertThat(client.queryRow("SELECT 'next'")).containsExactly("next");
         }
+    }
+
+    @Test
+    void cursorsOfWaitingStatementsNeedLittleMemory() {
+        List<ResultCursor> cursors = Stream.generate(() -> ResultCursor.tryOpen(server.getEngine(), false))
+                .limit(MemoryAccount.PROCESS_LIMIT_BYTES / (640 << 10) + 1)
+                .toList();
+
+        cursors.stream().filter(Objects::nonNull).forEach(ResultCursor::close);
+        assertThat(cursors).doesNotContainNull();
     }
 
     @Test

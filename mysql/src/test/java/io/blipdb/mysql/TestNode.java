@@ -43,6 +43,10 @@ final class TestNode implements AutoCloseable {
         return server.getPort();
     }
 
+    SqlEngine getEngine() {
+        return engine;
+    }
+
     RequestStatistics pollRequests() {
         return server.pollRequests();
     }

@@ -6,6 +6,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.node.StandaloneReplica;
 import io.blipdb.router.net.RouterServer;
 import io.blipdb.sql.executor.write.delta.RowDeltaEvaluator;
+import io.blipdb.sql.session.SqlEngine;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -53,6 +54,10 @@ final class TestServer implements AutoCloseable {
     /** Connects as root with the Connector/J {@code properties}, which are in URL syntax. */
     JdbcClient connect(String properties) throws SQLException {
         return new JdbcClient(getPort(), "test?" + properties, "root", ROOT_PASSWORD);
+    }
+
+    SqlEngine getEngine() {
+        return node.getEngine();
     }
 
     long getLockRequestCount() {

@@ -19,11 +19,14 @@ public final class ResultCursor {
     /** The file's buffers, and the first and last chunk of rows. */
     private static final int MEMORY_BYTES = 640 << 10;
 
+    private static final int EMPTY_BYTES = 1 << 10;
+
     /** Consecutive whole rows. */
     public record Rows(byte[] packets, long rowCount, boolean isLast) {}
 
     private final SqlEngine engine;
     private final MemoryAccount memory;
+    private boolean hasFileMemory;
     private @Nullable SpillFile file;
     private @Nullable Iterator<@Nullable Object[]> chunks;
     private volatile byte @Nullable [] lastChunk;
@@ -31,15 +34,22 @@ public final class ResultCursor {
     private int chunkOffset;
     private volatile boolean isOpen = true;
 
-    private ResultCursor(SqlEngine engine, MemoryAccount memory) {
+    private ResultCursor(SqlEngine engine, MemoryAccount memory, boolean hasFileMemory) {
         this.engine = engine;
         this.memory = memory;
+        this.hasFileMemory = hasFileMemory;
     }
 
-    /** Returns null if the node's statements have no memory to spare. */
-    public static @Nullable ResultCursor tryOpen(SqlEngine engine) {
+    /**
+     * Returns null if the node's statements have no memory to spare.
+     *
+     * @param isLarge whether the result is known to need the file. Otherwise its statement may still wait for locks.
+     */
+    public static @Nullable ResultCursor tryOpen(SqlEngine engine, boolean isLarge) {
         var memory = new MemoryAccount();
-        return memory.tryReserve(MEMORY_BYTES) ? new ResultCursor(engine, memory) : null;
+        return memory.tryReserve(isLarge ? MEMORY_BYTES : EMPTY_BYTES)
+                ? new ResultCursor(engine, memory, isLarge)
+                : null;
     }
 
     public boolean isOpen() {
@@ -49,6 +59,10 @@ public final class ResultCursor {
     /** Blocks. */
     public synchronized void appendChunk(byte[] packets) {
         checkOpen();
+        if (!hasFileMemory) {
+            hasFileMemory = true;
+            memory.reserve(MEMORY_BYTES);
+        }
         if (file == null) {
             file = engine.createSpillFile();
         }
@@ -58,8 +72,10 @@ public final class ResultCursor {
     /** Ends the result. No chunk is being appended or read, so it does not block. */
     public synchronized void setLastChunk(byte[] packets) {
         lastChunk = packets;
-        if (file == null && isOpen) {
-            memory.release(Math.max(0, MEMORY_BYTES - packets.length));
+        try {
+            memory.reserve(hasFileMemory || !isOpen ? 0 : packets.length);
+        } catch (SqlException _) {
+            // The statement may have committed. The rows are charged all the same, so no further cursor opens.
         }
     }
 

@@ -32,6 +32,15 @@ public final class LockedRows {
         }
     }
 
+    /** Returns whether a row of the original is missing. The statement then looks for others, of which none is eligible. */
+    boolean missesOriginalRow() {
+        if (sortedOriginalHashes == null) {
+            return false;
+        }
+        long[] sortedHashes = decodeHashes(encode());
+        return Arrays.stream(sortedOriginalHashes).anyMatch(hash -> Arrays.binarySearch(sortedHashes, hash) < 0);
+    }
+
     int getSizeBytes() {
         return hashes.getSize();
     }

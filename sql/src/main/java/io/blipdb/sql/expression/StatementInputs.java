@@ -135,17 +135,23 @@ public final class StatementInputs {
     }
 
     /**
-     * With {@code repeatsOriginal}, only the rows that the original execution has locked are eligible, or all if it has
-     * left no record of them, as below cluster version 4.
+     * In a replay, only the rows that the original execution has locked are eligible. All are if it has left no record of them,
+     * as below cluster version 4, or has locked none, unless the replay {@code isMove} and so holds the rows of later statements.
      */
-    public LockedRows getLockedRows(boolean repeatsOriginal) {
+    public LockedRows getLockedRows(boolean isMove) {
         checkState(maxSizeBytes > 0, "UNRECORDED is shared between threads, and cannot hold locked rows");
         if (lockedRows == null) {
             Queue<Object> original = originalValues.get(new Source(Kind.LOCKED_ROWS));
             byte[] encoded = original == null ? null : (byte[]) original.element();
-            lockedRows = new LockedRows(repeatsOriginal ? encoded : null, maxSizeBytes);
+            lockedRows =
+                    new LockedRows(encoded != null && (isMove || encoded.length > 0) ? encoded : null, maxSizeBytes);
         }
         return lockedRows;
+    }
+
+    /** Returns whether this is a replay whose SKIP LOCKED has not found every row of the original again. */
+    public boolean missesLockedRow() {
+        return lockedRows != null && lockedRows.missesOriginalRow();
     }
 
     public List<Input> getRecordedInputs() {

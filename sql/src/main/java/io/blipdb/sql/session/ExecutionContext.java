@@ -137,6 +137,9 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
         generatedId = 0;
         try {
             plan.executable().execute(this, sink);
+            if (inputs != null && inputs.missesLockedRow()) {
+                throw ConflictErrors.createMismatchError();
+            }
             if (generatedId != 0) {
                 state.getVariables().setValue(SystemVariable.LAST_INSERT_ID, generatedId);
             }
@@ -325,7 +328,9 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
 
     @Override
     public @Nullable LockedRows findLockedRows() {
-        return session.getRecorder().findRecord() != null ? getInputs().getLockedRows(isReplay()) : null;
+        return session.getRecorder().findRecord() != null
+                ? getInputs().getLockedRows(session.getMigration().isReplaying())
+                : null;
     }
 
     boolean isRepeatable() {

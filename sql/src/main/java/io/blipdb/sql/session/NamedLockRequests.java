@@ -22,6 +22,9 @@ final class NamedLockRequests {
     /** The number of {@link #requests} that the current execution has made. */
     private int usedCount;
 
+    /** Only a grant restarts the statement. */
+    private int grantCount;
+
     NamedLockRequests(ExecutionContext root, SessionLocks locks) {
         this.root = root;
         this.locks = locks;
@@ -37,7 +40,7 @@ final class NamedLockRequests {
             return requests.get(usedCount++).isGranted();
         }
         // A name that differs between two executions is random, or derives from rows that were read before the wait.
-        if (usedCount < requests.size() || usedCount == MAX_RESTART_COUNT || !root.isRepeatable()) {
+        if (usedCount < requests.size() || grantCount == MAX_RESTART_COUNT || !root.isRepeatable()) {
             root.preventRepetition();
             return acquisition.getAsBoolean();
         }
@@ -47,6 +50,7 @@ final class NamedLockRequests {
         requests.add(new LockRequest(name, isGranted));
         usedCount++;
         if (isGranted) {
+            grantCount++;
             root.getTransaction().getStatementControl().preferLatestSnapshot();
         }
         return isGranted;

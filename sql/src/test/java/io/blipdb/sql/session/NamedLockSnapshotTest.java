@@ -59,6 +59,21 @@ class NamedLockSnapshotTest {
     }
 
     @Test
+    void readAfterManyRefusalsSeesThePreviousHolder() {
+        buyer.execute("""
+                CREATE FUNCTION poll_tickets() RETURNS INT BEGIN
+                  DECLARE refusal_count INT DEFAULT 0;
+                  WHILE refusal_count < 100 AND NOT GET_LOCK('seat', 0) DO SET refusal_count = refusal_count + 1; END WHILE;
+                  RETURN count_tickets();
+                END;
+                SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED""");
+
+        assertThat(executeBesideHolder("SET @count = poll_tickets()")).isZero();
+
+        assertThat(buyer.queryRow("SELECT @count")).isEqualTo("1");
+    }
+
+    @Test
     void repeatedExecutionDoesNotSeeTheLockThatItHasYetToAcquire() {
         assertThat(buyer.queryRow("SELECT IS_FREE_LOCK('seat'), count_tickets(), IS_FREE_LOCK('seat')"))
                 .isEqualTo("1|0|0");

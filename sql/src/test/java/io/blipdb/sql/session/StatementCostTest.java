@@ -167,6 +167,7 @@ class StatementCostTest {
                 "CREATE TABLE pairs (a INT, b VARCHAR(9), PRIMARY KEY (a, b)); INSERT INTO pairs VALUES "
                         + joinItems(10_000, index -> "(" + index + ", '')") + "; SELECT MAX(b) FROM pairs WHERE a IN ("
                         + joinItems(100, String::valueOf) + ") AND b > REPEAT('a', 1000000)",
+                "ALTER TABLE wide " + joinItems(100, index -> "ADD copy" + index + " LONGTEXT AS (body) STORED"),
                 "SELECT COUNT(DISTINCT " + joinItems(100, _ -> "body") + ") FROM wide",
                 "SELECT JSON_LENGTH(JSON_ARRAY(" + joinItems(100, _ -> "o")
                         + ")) FROM (SELECT JSON_OBJECT(body, 1) o FROM wide LIMIT 1) d",
@@ -184,6 +185,15 @@ class StatementCostTest {
 
         assertThat(root.getErrorNumber(sql)).isEqualTo(OUT_OF_MEMORY);
         assertThat(root.queryRow("SELECT c0 FROM wide")).isEqualTo("NULL");
+    }
+
+    @Test
+    void repetitionsOfALargeVariableAreLimited() {
+        root.execute("SET @body = REPEAT('a', 1000000); PREPARE lookup FROM 'SELECT BINARY USER() IN ("
+                + joinItems(100, _ -> "?") + ")'");
+
+        assertThat(root.getErrorNumber("EXECUTE lookup USING " + joinItems(100, _ -> "@body")))
+                .isEqualTo(OUT_OF_MEMORY);
     }
 
     @Test

@@ -129,7 +129,7 @@ class LoginSafetyTest {
     }
 
     @Test
-    void killedWaitForAMemberReportsTheCommit() {
+    void killedWaitForAMemberDoesNotDenyTheCommit() {
         SimulatedConnection killer = cluster.openConnection(1);
         Runnable resume = cluster.stallApply(0);
         CompletableFuture<Response> response = cluster.submitUntilCatalogChanges(administrator, 1, "CREATE USER clerk");
@@ -137,10 +137,9 @@ class LoginSafetyTest {
         cluster.executeStatement(
                 killer, "KILL QUERY " + administrator.getSession().getId());
 
-        assertThat(cluster.awaitResult(response).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(response).errorNumber()).isEqualTo(Response.CONNECTION_CLOSED);
         resume.run();
-        assertThat(cluster.executeStatement(administrator, "SHOW WARNINGS").toString())
-                .contains("has committed");
+        assertThat(cluster.tryStatement(killer, "SHOW GRANTS FOR clerk")).isZero();
     }
 
     @Test

@@ -86,6 +86,34 @@ class QueueWorkerLockTest {
         assertThat(change.join().errorNumber()).isZero();
     }
 
+    /** The procedure reports nothing that depends on the queue, so its replay has the same response whatever it finds. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void replayForAnotherQueueDoesNotMissItsJobs(int initialQueue) {
+        SimulatedConnection administrator = cluster.openConnection(1);
+        cluster.executeScript(administrator, """
+                CREATE TABLE d.setting (id INT PRIMARY KEY, queue INT); INSERT INTO d.setting VALUES (1, %d);
+                CREATE TABLE d.outcome (id INT PRIMARY KEY, job INT)""".formatted(initialQueue));
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE d.take_job() BEGIN
+                  DECLARE current_queue, job_id INT;
+                  DECLARE CONTINUE HANDLER FOR NOT FOUND BEGIN END;
+                  SELECT queue INTO current_queue FROM setting;
+                  SELECT id INTO job_id FROM job WHERE done = current_queue ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+                  INSERT INTO outcome VALUES (1, job_id);
+                END""");
+        SimulatedConnection worker = beginTransaction(0, "SERIALIZABLE");
+        cluster.executeStatement(worker, "CALL take_job()");
+        cluster.executeStatement(administrator, "UPDATE d.setting SET queue = 1");
+
+        int errorNumber = cluster.tryStatement(worker, "COMMIT");
+
+        assertThat(errorNumber + " "
+                        + cluster.executeStatement(administrator, "SELECT job FROM d.outcome")
+                                .listKeys())
+                .isIn("0 [8]", "1213 []");
+    }
+
     @Test
     void inserterLocksTheFinishedJobOfAWaitingQueueRead() {
         SimulatedConnection holder = beginTransaction(0);

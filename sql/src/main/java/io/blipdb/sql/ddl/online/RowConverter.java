@@ -127,11 +127,18 @@ public final class RowConverter {
     public @Nullable Object[] convertRow(
             Transaction transaction, @Nullable Object[] sourceRow, @Nullable Object @Nullable [] previousRow) {
         @Nullable Object[] row = new Object[mappings.size()];
+        long computedBytes = 0;
         for (ColumnMapping mapping : mappings) {
             int position = mapping.position();
             boolean assignedOnce = mapping.sourcePosition() < 0 && mapping.expression() == null;
             row[position] =
                     assignedOnce && previousRow != null ? previousRow[position] : computeValue(mapping, sourceRow, row);
+            long sizeBytes = mapping.expression() == null ? 0 : Values.estimateLargeSizeBytes(row[position]);
+            if (sizeBytes > 0) {
+                // One large value can fill many generated columns, and the encoded row has a copy for each.
+                computedBytes += sizeBytes;
+                context.reserveValueMemory(this, computedBytes);
+            }
             // The counter is past the number of a copied row, and its lock would serialize all writers of the table.
             if (position == newAutoIncrementPosition
                     && (previousRow == null || !Objects.equals(row[position], previousRow[position]))) {

@@ -28,6 +28,12 @@ final class PatternSearch {
     /** Java builds a table for a pattern that starts with a literal, in quadratic time. A leading probe prevents that. */
     private static final int MAX_OPTIMIZED_LENGTH = 1024;
 
+    /** The operator of character classes, within which the flag x permits white space and a comment. */
+    private static final Pattern INTERSECTION = Pattern.compile("&\\s*+[&#]");
+
+    /** In Java each can double the time of one character's test, which cannot be interrupted. */
+    private static final int MAX_INTERSECTION_COUNT = 12;
+
     private final String text;
     private final Matcher matcher;
 
@@ -40,7 +46,8 @@ final class PatternSearch {
         }
         this.text = text;
         this.context = context;
-        this.matcher = pattern.matcher(new MeteredText(text, context)).useTransparentBounds(true);
+        this.matcher = pattern.matcher(new MeteredText(text, pattern.pattern().length(), context))
+                .useTransparentBounds(true);
     }
 
     /**
@@ -64,6 +71,16 @@ final class PatternSearch {
         // Java would read the word boundaries of MySQL 5.7 as character classes.
         if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
+        }
+        int classOffset = pattern.indexOf('[');
+        if (classOffset >= 0
+                && INTERSECTION
+                                .matcher(pattern)
+                                .region(classOffset, pattern.length())
+                                .results()
+                                .count()
+                        > MAX_INTERSECTION_COUNT) {
+            throw new SqlException(ErrorCode.REGEXP_TIME_OUT);
         }
         context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
         String translated = PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0);
@@ -163,11 +180,12 @@ final class PatternSearch {
         private long remainingReads;
         private long remainingProbes;
 
-        MeteredText(String text, EvaluationContext context) {
+        MeteredText(String text, int patternLength, EvaluationContext context) {
             this.text = text;
             this.context = context;
             this.remainingReads = BASE_READ_LIMIT + READ_LIMIT_PER_CHARACTER * text.length();
-            this.remainingProbes = remainingReads;
+            // Without backtracking, each probe of the pattern is passed once at each position.
+            this.remainingProbes = remainingReads + (long) patternLength * text.length();
         }
 
         @Override

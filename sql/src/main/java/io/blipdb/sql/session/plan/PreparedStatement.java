@@ -2,9 +2,13 @@ package io.blipdb.sql.session.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.TemporarySchema;
+import io.blipdb.sql.error.ErrorCode;
+import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.expression.DerivedType;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.StatementShape;
@@ -14,9 +18,11 @@ import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.TypedValue;
+import io.blipdb.sql.type.Values;
 import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +36,8 @@ public final class PreparedStatement implements AutoCloseable {
             String sql, int parameterCount, @Nullable String database, String sqlMode, Collation collation) {}
 
     private static final WeakReference<Plan> NO_PLAN = new WeakReference<>(null);
+
+    private static final long MAX_REPEATED_BYTES = Math.min(64L << 20, MemoryAccount.PROCESS_LIMIT_BYTES / 8);
 
     private final String sql;
     private final RequestText text;
@@ -118,7 +126,24 @@ public final class PreparedStatement implements AutoCloseable {
 
     /** Binds values whose strings count as converted to {@code character_set_connection}. */
     public StatementSource bindVariables(List<TypedValue> variables) {
+        checkRepeatedValues(variables);
         return new Execution(variables.stream().map(TypedValue::getSignedValue).toArray(), variables);
+    }
+
+    /** Each placeholder may convert its value, but the session is charged only once for a variable. */
+    private static void checkRepeatedValues(List<TypedValue> variables) {
+        Set<Object> distinctValues = Sets.newIdentityHashSet();
+        long repeatedBytes = 0;
+        for (TypedValue variable : variables) {
+            long sizeBytes = Values.estimateLargeSizeBytes(variable.value());
+            repeatedBytes += sizeBytes > 0 && !distinctValues.add(variable.value()) ? sizeBytes : 0;
+        }
+        if (repeatedBytes > MAX_REPEATED_BYTES) {
+            throw SqlException.withMessage(
+                    ErrorCode.OUT_OF_SORTMEMORY,
+                    "Out of query memory: EXECUTE repeats %d MiB of its variables, and may repeat %d MiB"
+                            .formatted(repeatedBytes >> 20, MAX_REPEATED_BYTES >> 20));
+        }
     }
 
     private Plan getUntypedPlan(PlanningSettings planningSettings, PlanCache cache, PlanRequest request) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PatternProbesTest {
@@ -39,6 +40,28 @@ class PatternProbesTest {
                 "^{2000000000}".repeat(100),
                 "a?" + "{2000000000}".repeat(100),
                 "(?x)#[\n( ?:( ( ( ) {1000} ) {1000} ) {1000} ) {1000}");
+    }
+
+    @Test
+    void manyAnchoredAlternativesSearchALongText() {
+        var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
+        String search = "'" + "x".repeat(100_000) + "' REGEXP '" + "^a$|".repeat(300) + "^b$'";
+
+        assertThat(TableExpressions.bindText(search, List.of()).evaluate(new Object[0], context))
+                .isEqualTo(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"&&]", "& & ]"})
+    void nestedIntersectionsAreLimited(String closing) {
+        var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
+        String pattern = "(?x)" + "[".repeat(22) + "a-z" + closing.repeat(22);
+
+        assertThatThrownBy(() -> TableExpressions.bindText("'a' REGEXP '" + pattern + "'", List.of())
+                        .evaluate(new Object[0], context))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.getNumber()).isEqualTo(3699));
     }
 
     @ParameterizedTest
