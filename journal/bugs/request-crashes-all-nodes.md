@@ -19,3 +19,6 @@ An application that retries a fatal statement therefore ends two more nodes.
 **Test.** `RequestContainmentTest`.
 
 **Cost.** A request that is in flight during crashes in two zones fails even if it is innocent. While a node that it has left is failing, it leaves a second one only after 2 s.
+
+**A regression.** The first fix sent every request that left a lagging node to another zone. That also took the second node of a zone out of every blip's failover, and `ReplicaModelTest` failed. In that model, eight seeds had
+189, 471, 152, 30, 12, 0, 39 and 199 needless moves, against 0, 144, 179, 0, 98, 0, 33 and 54 without the preference. A request now avoids a zone only after a suspected crash. In exchange, a node that stalled before it crashed counts by itself.

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes that one request has left without a response. It may be the reason why they crash. */
 final class RequestAttempts {
@@ -14,7 +13,7 @@ final class RequestAttempts {
     private static final long MIN_RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A node that runs out of memory stalls first, so it may crash after the request has left, until {@code expiryNanos}. */
-    private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos) {
+    private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos, boolean wasStalled) {
         String zone() {
             return channel.getNode().zone();
         }
@@ -32,7 +31,9 @@ final class RequestAttempts {
 
     void addAttempt(NodeChannel channel, long nowNanos) {
         attempts.removeIf(attempt -> nowNanos - attempt.expiryNanos() > 0 && !attempt.mayHaveCrashed(nowNanos));
-        attempts.add(new Attempt(channel, channel.getProcess(), nowNanos + channel.getEvictionTimeoutNanos()));
+        NodeProcess process = channel.getProcess();
+        boolean wasStalled = !process.hasCrashed() && !process.isSuspected(nowNanos);
+        attempts.add(new Attempt(channel, process, nowNanos + channel.getEvictionTimeoutNanos(), wasStalled));
     }
 
     void clear() {
@@ -51,30 +52,21 @@ final class RequestAttempts {
                                 && nowNanos - attempt.expiryNanos() < 0));
     }
 
-    /** Selects the zones that have not had the request if one is healthy, then those without a crash, and then all.
-     *
-     * @param currentZone the zone that has the request now, if any
-     */
-    Predicate<NodeChannel> preferZones(Balancer balancer, @Nullable String currentZone, long nowNanos) {
-        Predicate<NodeChannel> isUntried = channel -> !channel.getNode().zone().equals(currentZone)
-                && !hasAttemptIn(channel.getNode().zone());
+    /** Selects the zones in which no node may have crashed under the request if one is healthy, and otherwise all. */
+    Predicate<NodeChannel> preferZones(Balancer balancer, long nowNanos) {
         Predicate<NodeChannel> isIntact =
                 channel -> !mayHaveCrashIn(channel.getNode().zone(), nowNanos);
-        if (balancer.hasChannel(isUntried)) {
-            return isUntried;
-        }
         return balancer.hasChannel(isIntact) ? isIntact : _ -> true;
-    }
-
-    private boolean hasAttemptIn(String zone) {
-        return attempts.stream().anyMatch(attempt -> attempt.zone().equals(zone));
     }
 
     private boolean mayHaveCrashIn(String zone, long nowNanos) {
         return attempts.stream().anyMatch(attempt -> attempt.zone().equals(zone) && attempt.mayHaveCrashed(nowNanos));
     }
 
-    /** With {@code hasSeveralZones}, the crashes of one zone count once, since they may have a common cause. */
+    /**
+     * With {@code hasSeveralZones}, the crashes of one zone count once, since they may have a common cause. A node that stalled
+     * first counts by itself, because the request then left it for a node that still worked.
+     */
     boolean hasReachedCrashLimit(boolean hasSeveralZones) {
         return reachesLimit(Attempt::hasCrashed, hasSeveralZones);
     }
@@ -87,7 +79,8 @@ final class RequestAttempts {
     private boolean reachesLimit(Predicate<Attempt> isCounted, boolean hasSeveralZones) {
         return attempts.stream()
                         .filter(isCounted)
-                        .<Object>map(attempt -> hasSeveralZones ? attempt.zone() : attempt.process())
+                        .<Object>map(attempt ->
+                                hasSeveralZones && !attempt.wasStalled() ? attempt.zone() : attempt.process())
                         .distinct()
                         .count()
                 >= MAX_CRASH_COUNT;

@@ -383,16 +383,10 @@ public final class RoutedSession {
     }
 
     /**
-     * The channel must be writable, since the images of all
-     * sessions that move at once would otherwise be copied to its queue.
+     * The channel must be writable, since the images of all sessions that move at once would otherwise be copied to its queue.
      */
     private @Nullable NodeChannel chooseResumptionChannel() {
-        // A probe is chosen while the request is still on its stream.
-        String currentZone = stream != null && phase == Phase.REPEATABLE
-                ? stream.channel().getNode().zone()
-                : null;
-        Predicate<NodeChannel> isPreferred =
-                attempts.preferZones(router.getBalancer(), currentZone, router.getNowNanos());
+        Predicate<NodeChannel> isPreferred = attempts.preferZones(router.getBalancer(), router.getNowNanos());
         return router.getBalancer()
                 .chooseChannel(isPreferred.and(channel -> channel.getSink().isWritable()));
     }
