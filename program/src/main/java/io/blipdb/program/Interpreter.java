@@ -22,6 +22,7 @@ public final class Interpreter<S> {
     private record ActiveHandler(
             Handler handler,
             Condition condition,
+            Resumability resumability,
             List<Condition> conditions,
             long rowCount,
             int raiseIndex,
@@ -43,6 +44,7 @@ public final class Interpreter<S> {
     private boolean hasReturned;
     private @Nullable Condition error;
     private Resumability errorResumability = Resumability.ANY_HANDLER;
+    private @Nullable Condition unresolvedError;
 
     /** Starts {@code program} with {@code conditions} and {@code rowCount} in its diagnostics area. */
     public Interpreter(Program<S> program, List<Condition> conditions, long rowCount) {
@@ -63,6 +65,7 @@ public final class Interpreter<S> {
         copy.hasReturned = hasReturned;
         copy.error = error;
         copy.errorResumability = errorResumability;
+        copy.unresolvedError = unresolvedError;
         return copy;
     }
 
@@ -89,6 +92,15 @@ public final class Interpreter<S> {
         return errorResumability;
     }
 
+    /** Returns an error of restricted {@link Resumability} that was last taken by a handler which does not name it. */
+    public @Nullable Condition findUnresolvedError() {
+        return unresolvedError;
+    }
+
+    public void setUnresolvedError(@Nullable Condition newError) {
+        unresolvedError = newError;
+    }
+
     /** Passes on everything that the rest of the invocation depends on, as numbers, text and the values of cursors. */
     public void describeState(Consumer<@Nullable Object> consumer) {
         consumer.accept((long) index);
@@ -110,6 +122,9 @@ public final class Interpreter<S> {
             active.conditions().forEach(condition -> describeCondition(condition, consumer));
         }
         conditions.forEach(condition -> describeCondition(condition, consumer));
+        if (unresolvedError != null) {
+            describeCondition(unresolvedError, consumer);
+        }
     }
 
     private static void describeCondition(Condition condition, Consumer<@Nullable Object> consumer) {
@@ -332,7 +347,14 @@ public final class Interpreter<S> {
         } else if (!signal.isResignal()) {
             rowCount = 0;
         }
-        raiseConditions(area, isError ? condition : null, index + 1);
+        if (isError
+                && active != null
+                && active.resumability() != Resumability.ANY_HANDLER
+                && active.condition().number() == condition.number()) {
+            raiseFailure(area, condition, Resumability.SPECIFIC_HANDLER, index + 1);
+        } else {
+            raiseConditions(area, isError ? condition : null, index + 1);
+        }
     }
 
     /** Always returns null, as the result of {@link #advance}. */
@@ -382,8 +404,15 @@ public final class Interpreter<S> {
             return false;
         }
         conditions = raised;
-        activeHandlers =
-                append(activeHandlers, new ActiveHandler(handler, condition, raised, rowCount, index, resumeIndex));
+        if (resumability != Resumability.ANY_HANDLER) {
+            boolean isNamed = handler.filters().stream()
+                    .anyMatch(filter ->
+                            Resumability.SPECIFIC_HANDLER.permitsFilter(filter) && filter.matchesCondition(condition));
+            unresolvedError = isNamed ? null : condition;
+        }
+        activeHandlers = append(
+                activeHandlers,
+                new ActiveHandler(handler, condition, resumability, raised, rowCount, index, resumeIndex));
         index = handler.body().getIndex();
         return true;
     }

@@ -292,6 +292,9 @@ final class CallSegment {
                 runner.executeRequest(stack, request, null);
                 return true;
             }
+            if (syntax instanceof SessionStatement.Begin || syntax instanceof SessionStatement.Rollback) {
+                stack.clearUnresolvedError();
+            }
             if (standaloneKeys.contains(currentKey) || !root.isRepeatable()) {
                 return suspend(Continuation.STANDALONE);
             }
@@ -443,7 +446,7 @@ final class CallSegment {
                 return new CallResult(resultSets, null, new CallResult.Suspension(continuation, next), hasUsedData);
             }
             Frame frame = stack.getTop();
-            Condition error = frame.getInterpreter().findError();
+            Condition error = findFinalError();
             frame.getInterpreter().getConditions().stream()
                     .takeWhile(condition -> !condition.equals(error))
                     .forEach(root::addCondition);
@@ -451,6 +454,13 @@ final class CallSegment {
                 returnOutParameters(frame);
             }
             return new CallResult(resultSets, error == null ? null : new ProgramException(error), null, hasUsedData);
+        }
+
+        /** After success or another error, the client would assume that its transaction still has the earlier writes. */
+        private @Nullable Condition findFinalError() {
+            Condition error = stack.getTop().getInterpreter().findError();
+            Condition unresolved = stack.findUnresolvedError();
+            return unresolved == null || (error != null && error.number() == unresolved.number()) ? error : unresolved;
         }
 
         private void returnOutParameters(Frame frame) {

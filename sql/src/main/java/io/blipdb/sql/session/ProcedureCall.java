@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.ResultColumn;
 import io.blipdb.sql.executor.SessionMetadata;
 import io.blipdb.sql.parser.RequestText;
 import io.blipdb.sql.parser.tree.EmbeddedStatement;
+import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.ResultDescription;
 import io.blipdb.sql.session.program.CallPosition;
@@ -68,6 +69,12 @@ final class ProcedureCall extends ForwardingClient {
     private List<ResultColumn> columns = List.of();
     private Resumability resumability = Resumability.ANY_HANDLER;
     private boolean hasSentRows;
+
+    /** Whether {@link #checkNoUnresolvedError} has refused the current statement. */
+    private boolean isRefused;
+
+    /** Whether handlers have got such a refusal already. The next ends the call, which might otherwise retry for ever. */
+    private boolean hasDeliveredRefusal;
 
     /** The number of the latest statements of which the client has received nothing. */
     private int hiddenStepCount;
@@ -186,6 +193,23 @@ final class ProcedureCall extends ForwardingClient {
         resumability = newResumability;
     }
 
+    /** Throws the error that has rolled back the transaction, if {@code plan} would continue that transaction without its writes. */
+    void checkNoUnresolvedError(Plan plan, @Nullable Object[] parameters) {
+        Condition error = isInSegment() ? null : getPosition().stack().findUnresolvedError();
+        if (error != null && dependsOnTransaction(plan, parameters)) {
+            isRefused = true;
+            throw new ProgramException(error);
+        }
+    }
+
+    /** A handler may call a procedure, or drop its temporary tables, before its ROLLBACK. */
+    private static boolean dependsOnTransaction(Plan plan, @Nullable Object[] parameters) {
+        if (plan.syntax() instanceof SchemaStatement.DropTable drop && drop.temporary()) {
+            return false;
+        }
+        return plan.isCall() ? plan.readsDataInArguments() : plan.canFailTransaction(parameters);
+    }
+
     @Override
     public void startResultSet(ResultDescription description) {
         if (usage == EmbeddedStatement.Usage.STATEMENT) {
@@ -240,7 +264,7 @@ final class ProcedureCall extends ForwardingClient {
             // The error would tell the client that nothing has happened.
             session.setCall(null);
             abandon();
-        } else if (isInSegment() || Failures.endsProgram(error)) {
+        } else if (isInSegment() || Failures.endsProgram(error) || (isRefused && hasDeliveredRefusal)) {
             finishCall(error, UpdateResult.EMPTY);
         } else {
             completeStandalone(error);
@@ -284,9 +308,15 @@ final class ProcedureCall extends ForwardingClient {
                 conditions,
                 failure,
                 state.getRowCount(),
-                resumability);
+                isRefused ? Resumability.SPECIFIC_HANDLER : resumability);
         countStep(!hasSentRows);
-        scheduleStep(() -> startSegment(getPosition().withResult(result), false, false));
+        hasDeliveredRefusal =
+                isRefused || (hasDeliveredRefusal && getPosition().stack().findUnresolvedError() != null);
+        // Only standalone statements reach checkNoUnresolvedError.
+        CallPosition position = result.resumability() == Resumability.ANY_HANDLER
+                ? getPosition()
+                : getPosition().toStepwise();
+        scheduleStep(() -> startSegment(position.withResult(result), false, false));
     }
 
     /** Each step is a task of its own, so that a long call delays no other connection. */
@@ -351,6 +381,7 @@ final class ProcedureCall extends ForwardingClient {
         columns = List.of();
         resumability = Resumability.ANY_HANDLER;
         hasSentRows = false;
+        isRefused = false;
     }
 
     private static EmbeddedStatement getNextStatement(CallPosition position) {

@@ -189,6 +189,10 @@ final class StatementPipeline {
         if (transaction.isAborted() && plan.canFailTransaction(request.getParameters())) {
             transaction.checkNotAborted();
         }
+        ProcedureCall call = session.findCall();
+        if (call != null && !request.isReplay()) {
+            call.checkNoUnresolvedError(plan, request.getParameters());
+        }
         return auditRecord;
     }
 

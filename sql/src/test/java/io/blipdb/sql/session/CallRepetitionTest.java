@@ -141,6 +141,61 @@ class CallRepetitionTest {
                 .isEqualTo(isHandled + "|100");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SQLEXCEPTION BEGIN END                     | CALL take_seat()
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); CALL add_ticket(1)
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); CALL add_ticket(next_number())
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); COMMIT; SET @done = 1
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); PREPARE s FROM 'INSERT INTO ticket VALUES ()'; EXECUTE s
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); SIGNAL SQLSTATE '45000'
+            SQLEXCEPTION BEGIN END                     | REPEAT CALL take_seat(); UNTIL @done END REPEAT
+            SQLEXCEPTION INSERT INTO ticket VALUES ()  | CALL take_seat()
+            SQLEXCEPTION ROLLBACK TO SAVEPOINT s       | SAVEPOINT s; CALL take_seat()
+            SQLEXCEPTION RESIGNAL                      | DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; CALL take_seat(); CALL add_ticket(1)
+            SQLEXCEPTION RESIGNAL SQLSTATE '45000'     | DECLARE CONTINUE HANDLER FOR SQLSTATE '45000' BEGIN END; CALL take_seat(); CALL add_ticket(1)
+            SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END | DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; CALL take_seat(); CALL add_ticket(1)
+            1213 RESIGNAL                              | DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN END; CALL take_seat()
+            """)
+    void conflictThatAGenericHandlerHidesFailsTheCall(String handler, String body) {
+        prepareConflict(handler, body);
+
+        assertThat(caller.getErrorNumber("CALL p()")).isEqualTo(1213);
+
+        assertThat(caller.queryRow("COMMIT; SELECT @done, balance, value FROM wallet, counter"))
+                .isEqualTo("NULL|100|0");
+        assertThat(caller.query("TABLE ticket")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SQLEXCEPTION ROLLBACK                                 | CALL take_seat()
+            SQLEXCEPTION BEGIN DO RELEASE_LOCK('a'); ROLLBACK; END | CALL take_seat()
+            SQLEXCEPTION CALL roll_back()                         | CALL take_seat()
+            SQLEXCEPTION BEGIN DROP TEMPORARY TABLE IF EXISTS t; ROLLBACK; END | CALL take_seat()
+            SQLEXCEPTION BEGIN END                                | CALL take_seat(); START TRANSACTION
+            SQLSTATE '40001' BEGIN END                            | CALL take_seat()
+            1213 SET @failed = 1                                  | REPEAT SET @failed = 0; CALL take_seat(); UNTIL NOT @failed END REPEAT
+            SQLEXCEPTION RESIGNAL                                 | DECLARE CONTINUE HANDLER FOR 1213 BEGIN END; CALL take_seat()
+            SQLEXCEPTION BEGIN END                                | BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION ROLLBACK; CALL take_seat(); CALL add_ticket(2); END
+            """)
+    void callContinuesAfterItHasResolvedAConflict(String handler, String body) {
+        caller.execute("CREATE PROCEDURE roll_back() ROLLBACK");
+        prepareConflict(handler, body + "; CALL add_ticket(1)");
+
+        assertThat(caller.query("CALL p(); COMMIT; SELECT number, balance FROM ticket, wallet"))
+                .containsExactly("1|100");
+    }
+
+    /** Leaves {@code caller} in a transaction that has written, and in which take_seat() gets a conflict. */
+    private void prepareConflict(String exitHandler, String body) {
+        caller.execute("""
+                CREATE PROCEDURE take_seat() BEGIN DECLARE EXIT HANDLER FOR %s; UPDATE seat SET buyer = 1 WHERE id = 1; SET @done = 1; END;
+                CREATE PROCEDURE p() BEGIN %s; END;
+                BEGIN; SELECT buyer FROM seat WHERE id = 1; UPDATE wallet SET balance = 90""".formatted(exitHandler, body));
+        other.execute("UPDATE seat SET buyer = 2 WHERE id = 1");
+    }
+
     @Test
     void conflictThatChangesNoResponseRunsNoHandler() {
         caller.execute("""

@@ -58,6 +58,21 @@ public final class CallStack {
                 .anyMatch(frame -> frame.getProgram().getBody().program().hasHandlerFor(condition));
     }
 
+    /** Returns the error that has rolled back the transaction, if a handler for SQLEXCEPTION hides that from the call. */
+    public @Nullable Condition findUnresolvedError() {
+        for (Frame frame : frames) {
+            Condition error = frame.getInterpreter().findUnresolvedError();
+            if (error != null) {
+                return error;
+            }
+        }
+        return null;
+    }
+
+    public void clearUnresolvedError() {
+        frames.forEach(frame -> frame.getInterpreter().setUnresolvedError(null));
+    }
+
     public long getSizeBytes() {
         return frames.stream().mapToLong(Frame::getSizeBytes).sum();
     }
@@ -67,6 +82,9 @@ public final class CallStack {
         Frame callee = frames.removeLast();
         memory.release(callee.getSizeBytes());
         Interpreter<EmbeddedStatement> ended = callee.getInterpreter();
+        if (ended.findUnresolvedError() != null) {
+            getTop().getInterpreter().setUnresolvedError(ended.findUnresolvedError());
+        }
         try {
             for (CallCommand.Output output :
                     ended.findError() == null ? callee.getOutputs() : List.<CallCommand.Output>of()) {
