@@ -248,7 +248,7 @@ final class CallSegment {
         private long changedRowCount;
         private boolean hasLocked = root.getPlan().locksRowsInArguments();
         private boolean hasLockedTwice;
-        private boolean hasWritten = hasLocked;
+        private boolean needsWritePolicy = hasLocked || needsCurrentReads(root.getPlan());
         private boolean hasQueried;
         private boolean hasEndedTransaction = isAutocommitted && hasArgumentData;
         private @Nullable Continuation continuation;
@@ -278,7 +278,7 @@ final class CallSegment {
                 // The transaction outlasts this statement, so it has to be a real one.
                 throw restartWithout(beginKey);
             }
-            setQueryPolicy(isInOpenTransaction && !hasWritten);
+            setQueryPolicy(isInOpenTransaction && !needsWritePolicy);
             setStatementOrder(isInOpenTransaction && hasLockedTwice);
         }
 
@@ -320,8 +320,9 @@ final class CallSegment {
                     && plan.needsWriteAccess()
                     && transaction.getCharacteristics().readOnly();
             boolean writes = plan != null && mayWrite(plan);
+            boolean readsLikeWrite = writes || (plan != null && needsCurrentReads(plan));
             if (usesData) {
-                setQueryPolicy(isInOpenTransaction && !writes);
+                setQueryPolicy(isInOpenTransaction && !readsLikeWrite);
             }
             runner.executeRequest(stack, request, plan);
             if (usesData && !isRefusedWrite) {
@@ -332,13 +333,20 @@ final class CallSegment {
                     hasLocked = true;
                     changedRowCount += Math.max(0, state.getRowCount());
                 }
-                hasWritten |= writes;
-                hasQueried |= plan != null && !writes && hasUnlockedRead(plan);
-                if (hasWritten && isInOpenTransaction && wouldLockQueriedRows()) {
+                needsWritePolicy |= readsLikeWrite;
+                hasQueried |= plan != null && !readsLikeWrite && hasUnlockedRead(plan);
+                if (needsWritePolicy && isInOpenTransaction && wouldLockQueriedRows()) {
                     throw restartWithout(currentKey);
                 }
             }
             return true;
+        }
+
+        /** An autocommitted segment reads like a write in all its statements. */
+        private boolean needsCurrentReads(Plan plan) {
+            return isInOpenTransaction
+                    && plan.needsCurrentReadsInProcedure(
+                            transaction.getCharacteristics().isolationLevel());
         }
 
         /** A write that has read many rows locks them, which would include those of the segment's queries. */

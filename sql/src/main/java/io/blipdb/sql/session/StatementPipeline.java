@@ -282,10 +282,7 @@ final class StatementPipeline {
         if (open == null) {
             return;
         }
-        StatementKind kind = position.ownsTransaction()
-                ? StatementKind.AUTOCOMMIT
-                : plan.getStatementKind(
-                        plan.usesTransaction() && getConflictHistory().beginExecution());
+        StatementKind kind = chooseStatementKind(plan);
         LockPolicy.Replay replay = !request.isReplay()
                 ? LockPolicy.Replay.NONE
                 : session.getMigration().isReplaying() ? LockPolicy.Replay.MOVE : LockPolicy.Replay.CONFLICT;
@@ -301,6 +298,18 @@ final class StatementPipeline {
                         plan.findChildKeyspaces(),
                         isWholeCall && getRestartPolicy().allowsChaining(),
                         isWholeCall ? getRestartPolicy().chooseOrderOfCall() : LockPolicy.Order.KEYS));
+    }
+
+    private StatementKind chooseStatementKind(Plan plan) {
+        if (position.ownsTransaction()) {
+            return StatementKind.AUTOCOMMIT;
+        }
+        boolean isContended = plan.usesTransaction() && getConflictHistory().beginExecution();
+        return request.findCallStep() != null
+                        && plan.needsCurrentReadsInProcedure(
+                                transaction.getCharacteristics().isolationLevel())
+                ? plan.getWriteKind()
+                : plan.getStatementKind(isContended);
     }
 
     private boolean startsBatch() {

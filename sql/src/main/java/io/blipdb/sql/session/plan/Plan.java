@@ -1,6 +1,7 @@
 package io.blipdb.sql.session.plan;
 
 import io.blipdb.replication.ChildKeyspaces;
+import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.sql.account.RequiredPrivilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -143,10 +144,25 @@ public record Plan(
         if (getKind() == ExecutableStatement.Kind.READ) {
             return isContended && !hasLockingRead ? StatementKind.CONTENDED_QUERY : StatementKind.QUERY;
         }
-        if (hasLockingRead) {
-            return StatementKind.LOCKING_WRITE;
-        }
-        return executable.getWriteKind();
+        return getWriteKind();
+    }
+
+    public StatementKind getWriteKind() {
+        return hasLockingRead ? StatementKind.LOCKING_WRITE : executable.getWriteKind();
+    }
+
+    /**
+     * Returns whether the statement, as part of a procedure, has to read like a write. In InnoDB only a SELECT reads the snapshot,
+     * and any other expression reads the latest rows. The other levels certify all reads, or take a snapshot for each statement.
+     */
+    public boolean needsCurrentReadsInProcedure(IsolationLevel level) {
+        return level == IsolationLevel.REPEATABLE_READ
+                && usesTransaction()
+                && switch (syntax) {
+                    case Statement.ProgramQuery query -> !query.setsFoundRows();
+                    case SessionStatement.SetVariables _, SessionStatement.Do _ -> true;
+                    default -> readsDataInArguments();
+                };
     }
 
     /** Returns null unless the statement is a locking read or a write that may use the parent table of a foreign key. */
