@@ -28,6 +28,11 @@ public interface DeltaEvaluator {
         return true;
     }
 
+    /** Like {@link #areApplicableInAnyOrder}, but ignores the read masks of {@code reservations}. */
+    default boolean areGuardsSatisfiedInAnyOrder(byte[] value, Multiset<RowKey> reservations) {
+        return areApplicableInAnyOrder(value, reservations);
+    }
+
     /**
      * Returns the {@link ColumnMask} of the columns that differ between two unequal values of {@code key}, or ALL if
      * they are not rows. It validates transactions that are older than the certification window.

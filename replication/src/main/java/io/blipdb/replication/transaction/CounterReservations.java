@@ -25,6 +25,7 @@ import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.transaction.TransactionSnapshot.Step;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,9 @@ final class CounterReservations {
     /** The increment locks that executions of the current statement have requested. */
     private List<Lock> statementIncrements = List.of();
 
+    /** The counter that the current statement locks, since its delta has met a column read of another transaction. */
+    private byte @Nullable [] upgradedKey;
+
     CounterReservations(TransactionData data) {
         this.data = data;
         this.services = data.getServices();
@@ -77,6 +81,7 @@ final class CounterReservations {
     boolean locksCounter(byte[] key) {
         LockPolicy policy = settings.getPolicy();
         return policy.order() == LockPolicy.Order.ACCESSES
+                || Arrays.equals(key, upgradedKey)
                 || (policy.kind() == StatementKind.WRITE
                         && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE)));
     }
@@ -165,6 +170,7 @@ final class CounterReservations {
     }
 
     void endStatement() {
+        upgradedKey = null;
         statementIncrements = List.of();
     }
 
@@ -229,7 +235,7 @@ final class CounterReservations {
             }
             Multiset<RowKey> others = manager.getTable().copyOtherReservations(owner, write.entry().key);
             byte[] value = write.value();
-            if (!others.isEmpty() && (value == null || !evaluator.areApplicableInAnyOrder(value, others))) {
+            if (!others.isEmpty() && (value == null || !evaluator.areGuardsSatisfiedInAnyOrder(value, others))) {
                 throw new TransactionException(
                         TransactionException.Reason.DEADLOCK,
                         "The write would falsify the guard of a delta whose transaction waits for this one",
@@ -308,6 +314,13 @@ final class CounterReservations {
                 List<Lock> locks = new ArrayList<>(earlier);
                 locks.add(claim.lock());
                 if (!earlier.isEmpty() && !evaluator.areApplicableInAnyOrder(value, countReservations(locks))) {
+                    if (steps.size() > 1
+                            && data.getStatementLocks().getRestarts().isAllowed()
+                            && evaluator.areGuardsSatisfiedInAnyOrder(value, countReservations(locks))) {
+                        // Holders that awaited each other's escrows would deadlock, whereas upgrades take turns.
+                        upgradedKey = key;
+                        throw restart.get();
+                    }
                     // The latest is the most likely to be withdrawn, and InnoDB would wait for all of them.
                     return awaitReservation(earlier.getLast());
                 }

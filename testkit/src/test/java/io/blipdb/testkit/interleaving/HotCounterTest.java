@@ -331,6 +331,40 @@ class HotCounterTest {
         assertRemaining("1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            version < 100   | version = version + 1                  | version < 100   | version = version + 1
+            status = 'open' | version = version + 1, status = 'open' | status = 'open' | version = version + 1, status = 'open'
+            status = 'open' | version = version + 1                  | version < 100   | version = version + 1, status = 'open'
+            """)
+    void secondDeltasThatChangeTheConditionsOfEachOthersSalesDoNotDeadlock(
+            String firstCondition, String firstChange, String secondCondition, String secondChange) {
+        String changeSql = "UPDATE d.stock SET %s WHERE id = 2";
+        cluster.executeScript(first, "ROLLBACK; BEGIN; " + formatSale(1) + " AND " + firstCondition);
+        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1) + " AND " + secondCondition);
+
+        CompletableFuture<Response> earlierCommit = startScript(second, changeSql.formatted(secondChange), "COMMIT");
+        CompletableFuture<Response> laterCommit = startScript(first, changeSql.formatted(firstChange), "COMMIT");
+
+        assertSuccess(earlierCommit, laterCommit);
+        assertRemaining("1");
+        assertThat(cluster.executeScript(first, "SELECT version FROM d.stock WHERE id = 2")
+                        .listKeys())
+                .containsExactly("2");
+    }
+
+    @Test
+    void secondDeltaWaitsForASaleWhoseConditionItChanges() {
+        cluster.executeScript(second, formatSale(1) + " AND status = 'open'");
+
+        CompletableFuture<Response> closing =
+                startScript(first, "UPDATE d.stock SET status = 'closed', version = version + 1 WHERE id = 2", "COMMIT");
+
+        assertThat(closing).isNotDone();
+        assertSuccess(second.submitStatement("COMMIT"), closing);
+        assertRemaining("0");
+    }
+
     @Test
     void saleThatMatchesNoRowAfterItsWaitKeepsNoIncrementLock() {
         CompletableFuture<Response> waitingSale = cluster.startStatement(second, formatSale(2));

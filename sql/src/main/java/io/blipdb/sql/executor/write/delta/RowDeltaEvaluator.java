@@ -1,5 +1,6 @@
 package io.blipdb.sql.executor.write.delta;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.DeltaEvaluator;
@@ -74,6 +75,18 @@ public final class RowDeltaEvaluator implements DeltaEvaluator {
         } catch (ArithmeticException overflow) {
             return false;
         }
+    }
+
+    @Override
+    public boolean areGuardsSatisfiedInAnyOrder(byte[] value, Multiset<RowKey> reservations) {
+        Multiset<RowKey> withoutReads = HashMultiset.create();
+        reservations.forEachEntry((reservation, count) -> {
+            List<Step> steps = RowDelta.decode(reservation.bytes()).steps().stream()
+                    .filter(step -> !(step instanceof ColumnRead))
+                    .toList();
+            withoutReads.add(new RowKey(new RowDelta(steps).encode()), count);
+        });
+        return areApplicableInAnyOrder(value, withoutReads);
     }
 
     /** Returns false if a step is rejected, with or without some of {@code changes}. Those do not reach {@code cells}. */
