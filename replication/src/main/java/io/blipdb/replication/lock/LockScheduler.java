@@ -307,7 +307,17 @@ final class LockScheduler {
                 holders.pop();
                 continue;
             }
-            LockHolder moved = breakCycle(WaitForGraph.findCycle(queues, request));
+            var graph = new WaitForGraph(queues, request);
+            List<WaitForGraph.Edge> cycle = graph.findNextCycle();
+            while (graph.canResumeAfter(cycle)) {
+                passWaiters(cycle.get(1).waiter());
+                cycle = graph.findNextCycle();
+            }
+            if (cycle.isEmpty()) {
+                holders.pop();
+                continue;
+            }
+            LockHolder moved = breakCycle(cycle);
             if (moved != null) {
                 holders.push(moved);
             }
@@ -324,8 +334,7 @@ final class LockScheduler {
                 .or(Iterables.tryFind(cycle, edge -> edge.waiter().waitsForPassableLock(edge.blocker())))
                 .orNull();
         if (passedEdge != null) {
-            queues.passWaiters(passedEdge.waiter());
-            grantCandidates.addRequest(passedEdge.waiter());
+            passWaiters(passedEdge.waiter());
             return null;
         }
         List<QueuedRequest> waiters = Lists.transform(cycle, WaitForGraph.Edge::waiter);
@@ -349,6 +358,11 @@ final class LockScheduler {
                 Iterables.find(cycle, edge -> edge.blocker().equals(holder)).waiter();
         moveToHead(waiter);
         return waiter.holder;
+    }
+
+    private void passWaiters(QueuedRequest request) {
+        queues.passWaiters(request);
+        grantCandidates.addRequest(request);
     }
 
     private void moveToHead(QueuedRequest request) {

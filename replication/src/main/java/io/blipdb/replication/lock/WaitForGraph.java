@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +31,18 @@ final class WaitForGraph {
     private final Map<QueuedRequest, QueuedRequest> blockersByWaiter = new HashMap<>();
     private final Queue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparing(Waiter::request, QueuedRequest.QUEUE_ORDER));
+    private final Deque<QueuedRequest> pending = new ArrayDeque<>();
+    private final Set<QueuedRequest> coveringRequests = new HashSet<>();
     private LockIndex unvisited;
+    private QueuedRequest currentBlocker;
+    private @Nullable QueuedRequest lastMatch;
 
-    private WaitForGraph(WaitQueues queues, QueuedRequest start) {
+    WaitForGraph(WaitQueues queues, QueuedRequest start) {
         this.queues = queues;
         this.start = start;
         this.unvisited = queues.getIndex().withoutRequest(start);
-    }
-
-    /** Returns a cycle through {@code start}, beginning with its own edge, or no edges. */
-    static List<Edge> findCycle(WaitQueues queues, QueuedRequest start) {
-        return new WaitForGraph(queues, start).searchCycle();
+        this.currentBlocker = start;
+        pending.add(start);
     }
 
     /** Returns the edge from {@code waiter} to the holder of {@code other}, or null. */
@@ -53,31 +56,53 @@ final class WaitForGraph {
                 : null;
     }
 
-    private List<Edge> searchCycle() {
-        Deque<QueuedRequest> pending = new ArrayDeque<>(List.of(start));
-        while (!pending.isEmpty()) {
-            QueuedRequest blocker = pending.remove();
-            addWaiters(blocker);
-            for (Waiter waiter = waiters.poll(); waiter != null; waiter = waiters.poll()) {
-                QueuedRequest request = waiter.request();
-                boolean isNew = !request.equals(start) && blockersByWaiter.putIfAbsent(request, blocker) == null;
-                if (isNew && findEdge(start, request) != null) {
-                    return listEdges(request);
-                }
-                if (isNew) {
-                    pending.add(request);
-                }
-                LockSearch search = waiter.remainingWaiters();
-                if (search != null && isNew) {
-                    unvisited = unvisited.withoutRequest(request);
-                    addFirstMatch(search);
-                } else if (search != null) {
-                    // Each of the blocker's locks would otherwise find every request that waits for all of them.
-                    addAllMatches(search);
-                }
+    /** Returns a cycle through the start, beginning with its own edge, or no edges. A further call needs {@link #canResumeAfter}. */
+    List<Edge> findNextCycle() {
+        if (lastMatch != null) {
+            blockersByWaiter.remove(lastMatch);
+            unvisited = unvisited.withRequest(lastMatch);
+        }
+        lastMatch = visitWaiters();
+        while (lastMatch == null && !pending.isEmpty()) {
+            currentBlocker = pending.remove();
+            addWaiters(currentBlocker);
+            lastMatch = visitWaiters();
+        }
+        return lastMatch == null ? List.of() : listEdges(lastMatch);
+    }
+
+    /**
+     * Returns whether the first soft edge of {@code cycle} is that of the request which was reached last, and no other request is
+     * reached through that one. Once it has passed its queue, a new search would repeat all earlier steps of this one.
+     */
+    boolean canResumeAfter(List<Edge> cycle) {
+        return !cycle.isEmpty()
+                && !cycle.getFirst().isSoft()
+                && cycle.get(1).isSoft()
+                && !coveringRequests.contains(cycle.get(1).waiter());
+    }
+
+    /** Returns the next waiter of the current blocker for which the start waits, or null. */
+    private @Nullable QueuedRequest visitWaiters() {
+        for (Waiter waiter = waiters.poll(); waiter != null; waiter = waiters.poll()) {
+            QueuedRequest request = waiter.request();
+            boolean isNew = !request.equals(start) && blockersByWaiter.putIfAbsent(request, currentBlocker) == null;
+            if (isNew && findEdge(start, request) != null) {
+                return request;
+            }
+            if (isNew) {
+                pending.add(request);
+            }
+            LockSearch search = waiter.remainingWaiters();
+            if (search != null && isNew) {
+                unvisited = unvisited.withoutRequest(request);
+                addFirstMatch(search);
+            } else if (search != null) {
+                // Each of the blocker's locks would otherwise find every request that waits for all of them.
+                addAllMatches(search);
             }
         }
-        return List.of();
+        return null;
     }
 
     private void addWaiters(QueuedRequest blocker) {
@@ -88,6 +113,7 @@ final class WaitForGraph {
                             .filterCategories(sample -> sample.isKeyLock() && sample.lock.mayCover(lock))
                             .filterEntries(entry -> entry.lock.covers(lock)));
             if (covering != null) {
+                coveringRequests.add(covering);
                 addWaiter(covering);
             }
             addAllMatches(LockSearch.ofSuccessors(blocker, lock)

@@ -22,7 +22,11 @@ public final class CycleWorkload implements BiFunction<String, Integer, Long> {
         /** The holders of the increment lock of a counter all upgrade it. */
         UPGRADES_OF_INCREMENTS,
         /** One release grants a range to many requests in turn, which keep nothing. */
-        INSTANT_WAITERS
+        INSTANT_WAITERS,
+        /** One request closes a cycle with every second request behind a range, and each of those passes it. */
+        WAITERS_BEHIND_RANGE,
+        /** The same behind a table lock, with reference locks. */
+        WAITERS_BEHIND_TABLE_LOCK
     }
 
     private static final long HOLDER_ID = 0;
@@ -84,6 +88,20 @@ public final class CycleWorkload implements BiFunction<String, Integer, Long> {
                 ids.forEach(id -> acquireLocks(id, List.of(row.withMode(RowLockMode.INCREMENT))));
                 ids.forEach(id -> acquireLocks(id, List.of(row)));
                 ids.forEach(id -> applyCommand(new LockCommand.Release(id, 0)));
+            }
+            case WAITERS_BEHIND_RANGE, WAITERS_BEHIND_TABLE_LOCK -> {
+                boolean isRange = scenario == Scenario.WAITERS_BEHIND_RANGE;
+                Lock scan = isRange
+                        ? Lock.ofRange(createKey(0), createKey(size + 1), RowLockMode.SHARED)
+                        : Lock.ofTable(TABLE, RowLockMode.PARENT);
+                Lock parent = otherRow.withMode(isRange ? RowLockMode.SHARED : RowLockMode.REFERENCE);
+                acquireLocks(HOLDER_ID, List.of(row));
+                acquireLocks(-1, List.of(scan));
+                for (int id : ids) {
+                    Lock ownRow = createLock(id, RowLockMode.EXCLUSIVE);
+                    acquireLocks(id, id % 2 == 0 ? List.of(parent, ownRow) : List.of(ownRow));
+                }
+                acquireLocks(HOLDER_ID, List.of(otherRow.withMode(RowLockMode.PARENT)));
             }
             case INSTANT_WAITERS -> {
                 acquireLocks(HOLDER_ID, List.of(row));
