@@ -8,7 +8,7 @@ Found by an independent test (`reserved_column_deadlocks_second_delta`), before 
 
 ## Fix
 
-If a transaction has a delta on the row, and its next one conflicts only with column reads, the statement restarts and locks the row. That upgrade waits for the other buyers, and passes those that wait for the row too.
+If a delta conflicts only with column reads, its statement restarts and locks the row. After an earlier delta that is an upgrade, which waits for the other buyers, and passes those that wait for the row too.
 The check of a passing write ignores the column reads among the other reservations, which a delta that is about to be withdrawn can violate.
 `HotCounterTest.secondDeltasThatChangeTheConditionsOfEachOthersSalesDoNotDeadlock` shows it. Such sales now run one at a time, as in MySQL.
 

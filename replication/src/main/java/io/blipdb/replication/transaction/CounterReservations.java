@@ -64,7 +64,7 @@ final class CounterReservations {
     private List<Lock> statementIncrements = List.of();
 
     /** The counter that the current statement locks, since its delta has met a column read of another transaction. */
-    private byte @Nullable [] upgradedKey;
+    private byte @Nullable [] lockedCounterKey;
 
     CounterReservations(TransactionData data) {
         this.data = data;
@@ -81,7 +81,7 @@ final class CounterReservations {
     boolean locksCounter(byte[] key) {
         LockPolicy policy = settings.getPolicy();
         return policy.order() == LockPolicy.Order.ACCESSES
-                || Arrays.equals(key, upgradedKey)
+                || Arrays.equals(key, lockedCounterKey)
                 || (policy.kind() == StatementKind.WRITE
                         && (!isHotCounter(key) || holdsLock(key, RowLockMode.EXCLUSIVE)));
     }
@@ -170,7 +170,7 @@ final class CounterReservations {
     }
 
     void endStatement() {
-        upgradedKey = null;
+        lockedCounterKey = null;
         statementIncrements = List.of();
     }
 
@@ -314,11 +314,10 @@ final class CounterReservations {
                 List<Lock> locks = new ArrayList<>(earlier);
                 locks.add(claim.lock());
                 if (!earlier.isEmpty() && !evaluator.areApplicableInAnyOrder(value, countReservations(locks))) {
-                    if (steps.size() > 1
-                            && data.getStatementLocks().getRestarts().isAllowed()
+                    if (data.getStatementLocks().getRestarts().isAllowed()
                             && evaluator.areGuardsSatisfiedInAnyOrder(value, countReservations(locks))) {
-                        // Holders that awaited each other's escrows would deadlock, whereas upgrades take turns.
-                        upgradedKey = key;
+                        // Later sales would pass a wait for an escrow without end, and two holders would deadlock.
+                        lockedCounterKey = key;
                         throw restart.get();
                     }
                     // The latest is the most likely to be withdrawn, and InnoDB would wait for all of them.

@@ -52,7 +52,8 @@ class LockCostKnownIssuesTest {
     }
 
     private static Lock createLock(int keyspaceId, int row) {
-        return Lock.ofKey(Bytes.concat(Keys.getKeyspaceStart(keyspaceId), Ints.toByteArray(row)), RowLockMode.EXCLUSIVE);
+        return Lock.ofKey(
+                Bytes.concat(Keys.getKeyspaceStart(keyspaceId), Ints.toByteArray(row)), RowLockMode.EXCLUSIVE);
     }
 
     private static void acquireLocks(LockTable table, int transactionId, Lock... locks) {

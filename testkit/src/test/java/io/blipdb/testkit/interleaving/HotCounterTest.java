@@ -341,7 +341,8 @@ class HotCounterTest {
             String firstCondition, String firstChange, String secondCondition, String secondChange) {
         String changeSql = "UPDATE d.stock SET %s WHERE id = 2";
         cluster.executeScript(first, "ROLLBACK; BEGIN; " + formatSale(1) + " AND " + firstCondition);
-        cluster.executeScript(second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1) + " AND " + secondCondition);
+        cluster.executeScript(
+                second, "SET innodb_lock_wait_timeout = 50; " + formatSale(1) + " AND " + secondCondition);
 
         CompletableFuture<Response> earlierCommit = startScript(second, changeSql.formatted(secondChange), "COMMIT");
         CompletableFuture<Response> laterCommit = startScript(first, changeSql.formatted(firstChange), "COMMIT");
@@ -353,12 +354,30 @@ class HotCounterTest {
                 .containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laterSaleDoesNotPassADeltaThatChangesItsCondition(int autocommit) {
+        String saleSql = formatSale(1) + " AND status = 'open'";
+        cluster.executeScript(first, "ROLLBACK; BEGIN; " + saleSql);
+        cluster.executeScript(second, "COMMIT; SET innodb_lock_wait_timeout = 50, autocommit = " + autocommit);
+        CompletableFuture<Response> closing = startScript(
+                second, "UPDATE d.stock SET status = 'closed', version = version + 1 WHERE id = 2", "COMMIT");
+        checkState(cluster.waitUntil(
+                () -> !cluster.getTransactionManager(0).listLockWaits(1).isEmpty()));
+
+        CompletableFuture<Response> laterSale = startScript(cluster.openConnection(1), "BEGIN", saleSql, "COMMIT");
+
+        assertThat(laterSale).isNotDone();
+        cluster.executeStatement(first, "COMMIT");
+        assertSuccess(closing, laterSale);
+    }
+
     @Test
     void secondDeltaWaitsForASaleWhoseConditionItChanges() {
         cluster.executeScript(second, formatSale(1) + " AND status = 'open'");
 
-        CompletableFuture<Response> closing =
-                startScript(first, "UPDATE d.stock SET status = 'closed', version = version + 1 WHERE id = 2", "COMMIT");
+        CompletableFuture<Response> closing = startScript(
+                first, "UPDATE d.stock SET status = 'closed', version = version + 1 WHERE id = 2", "COMMIT");
 
         assertThat(closing).isNotDone();
         assertSuccess(second.submitStatement("COMMIT"), closing);
