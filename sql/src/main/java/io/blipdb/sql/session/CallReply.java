@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.session.program.CallResult;
 
 /** Answers a statement that has run a CALL, or a part of one, or has the call continue. */
@@ -27,8 +26,7 @@ record CallReply(Session session, StatementRequest request, ExecutionControl con
         ProcedureCall running = session.findCall();
         ProcedureCall call =
                 running != null ? running : new ProcedureCall(session, request, control.isInterrupted(), false);
-        boolean hasTimedOut = Failures.hasReason(cause, TransactionException.Reason.LOCK_WAIT_TIMEOUT);
         session.runAfterLockRelease(
-                session.getState().getTransaction().getLockRelease(), () -> call.repeatStepwise(hasTimedOut));
+                session.getState().getTransaction().getLockRelease(), () -> call.repeatStepwise(cause));
     }
 }

@@ -40,8 +40,10 @@ final class ConflictReplay {
                     List.of(),
                     request.getReplayCount(),
                     (replayCount, failure) -> finishReplay(request, replayCount, failure));
+            replay.startAfterConflict();
+        } else {
+            replay.restart();
         }
-        replay.restart();
     }
 
     /** Follows the interruption of the client's statement. */

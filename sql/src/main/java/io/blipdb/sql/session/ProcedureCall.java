@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
 import io.blipdb.program.Resumability;
 import io.blipdb.replication.CommitTag;
+import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
@@ -28,6 +29,7 @@ import io.blipdb.sql.type.codec.CellSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 final class ProcedureCall extends ForwardingClient {
     private static final Duration REPEATED_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(1);
 
+    /** After this many repetitions, a call that has a conflict continues stepwise. */
+    private static final int MAX_MERGED_REPETITION_COUNT = 10;
+
     private final Session session;
     private final StatementRequest request;
 
@@ -53,6 +58,9 @@ final class ProcedureCall extends ForwardingClient {
 
     /** When the first statement, which the call's digest has recorded, had ended. */
     private final long takeoverNanos = System.nanoTime();
+
+    /** Whether the open transaction could move to another node before the call took several statements. */
+    private final boolean wasExportable;
 
     private final MemoryAccount rowMemory = new MemoryAccount();
 
@@ -79,6 +87,12 @@ final class ProcedureCall extends ForwardingClient {
     /** The number of the latest statements of which the client has received nothing. */
     private int hiddenStepCount;
 
+    /** The number of statements since a segment has had a conflict, or -1 if that segment cannot replace them. */
+    private int repeatedStepCount = -1;
+
+    /** That segment, or null for the client's CALL. */
+    private @Nullable CallStep conflictingSegment;
+
     private int resumptionCount;
     private boolean isInterrupted;
     private boolean hasCommitted;
@@ -97,6 +111,7 @@ final class ProcedureCall extends ForwardingClient {
         callText = RequestText.ofDecoded(request.getText());
         this.isInterrupted = isInterrupted;
         this.hasCommitted = hasCommitted;
+        wasExportable = session.getRecorder().isReplayable();
         session.setCall(this);
     }
 
@@ -159,9 +174,12 @@ final class ProcedureCall extends ForwardingClient {
     /**
      * Executes the current segment again, one statement at a time, because only that tells which one has failed.
      *
-     * @param hasTimedOut whether the segment has waited for a row lock for all of its timeout
+     * @param cause the failure of the segment
      */
-    void repeatStepwise(boolean hasTimedOut) {
+    void repeatStepwise(Throwable cause) {
+        repeatedStepCount = Failures.hasReason(cause, TransactionException.Reason.CONFLICT) ? 0 : -1;
+        conflictingSegment = step;
+        boolean hasTimedOut = Failures.hasReason(cause, TransactionException.Reason.LOCK_WAIT_TIMEOUT);
         sinceLockTimeout = hasTimedOut ? Stopwatch.createStarted() : null;
         scheduleStep(
                 step == null
@@ -174,11 +192,43 @@ final class ProcedureCall extends ForwardingClient {
         return stepCount <= hiddenStepCount && resumptionCount < RestartPolicy.MAX_REPLAY_COUNT;
     }
 
-    /** Continues at {@code first}, the earliest of the last {@code stepCount} statements, which a replay has omitted. */
-    void resumeAt(RecordedStatement first, int stepCount) {
+    /**
+     * Returns the number of the latest statements that only served to find the one with a conflict. A replay omits them, and
+     * {@link #resumeMerged} replaces them. If they exceed {@code recordedCount}, a transaction has ended among them.
+     */
+    OptionalInt findRepeatedStepCount(int recordedCount) {
+        return repeatedStepCount >= 0
+                        && repeatedStepCount <= Math.min(hiddenStepCount, recordedCount)
+                        && request.getReplayCount() + resumptionCount < MAX_MERGED_REPETITION_COUNT
+                ? OptionalInt.of(repeatedStepCount)
+                : OptionalInt.empty();
+    }
+
+    /** Executes the segment that has had a conflict again, so that the record has none of its local variables. */
+    void resumeMerged() {
+        discardSteps(repeatedStepCount);
+        CallStep segment = conflictingSegment;
+        scheduleStep(segment == null ? this::restartAsSingleStatement : () -> startStep(segment, callText, 0));
+    }
+
+    private void restartAsSingleStatement() {
+        session.setCall(null);
+        if (wasExportable) {
+            session.getRecorder().allowExport();
+        }
+        session.startStatement(request.createCallRepetition(false));
+    }
+
+    private void discardSteps(int stepCount) {
         hiddenStepCount -= stepCount;
+        repeatedStepCount = -1;
         resumptionCount++;
         super.discardResultSet();
+    }
+
+    /** Continues at {@code first}, the earliest of the last {@code stepCount} statements, which a replay has omitted. */
+    void resumeAt(RecordedStatement first, int stepCount) {
+        discardSteps(stepCount);
         scheduleStep(() -> {
             if (first.preparedSource() instanceof CallStep recorded) {
                 startStep(recorded, first.text(), first.trace().offset());
@@ -399,6 +449,9 @@ final class ProcedureCall extends ForwardingClient {
 
     private void countStep(boolean isHidden) {
         hiddenStepCount = isHidden ? hiddenStepCount + 1 : 0;
+        if (repeatedStepCount >= 0) {
+            repeatedStepCount++;
+        }
     }
 
     private void failCall(SqlException error) {

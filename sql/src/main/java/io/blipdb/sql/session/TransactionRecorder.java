@@ -100,6 +100,11 @@ final class TransactionRecorder {
         isLocal |= isActive;
     }
 
+    /** Undoes {@link #preventExport}, after a replay has omitted all statements of the CALL that caused it. */
+    void allowExport() {
+        isLocal = false;
+    }
+
     void noteNamedLock() {
         hasRequestedNamedLock |= isActive;
     }

@@ -10,6 +10,7 @@ import io.blipdb.sql.session.state.SessionStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class TransactionReplay {
 
     private int omittedCount;
 
+    /** Whether the omitted statements include the stepwise repetition of a segment that has had a conflict. */
+    private boolean omitsRepetition;
+
     /**
      * @param statements those that follow the session's current record
      * @param replayCount how often the transaction has been replayed for the client's current statement
@@ -65,12 +69,26 @@ final class TransactionReplay {
         restart(0);
     }
 
+    /** Like {@link #restart()}, but omits the statements that a running CALL can execute as one segment afterwards. */
+    void startAfterConflict() {
+        ProcedureCall call = session.findCall();
+        OptionalInt stepCount = call == null
+                ? OptionalInt.empty()
+                : call.findRepeatedStepCount(
+                        requireNonNull(session.getRecorder().findRecord()).getStatementCount());
+        omitsRepetition = stepCount.isPresent();
+        omittedCount = stepCount.orElse(0);
+        restart(omittedCount);
+    }
+
     /** Returns false unless the replay has ended within a CALL, which then continues in place of the suspended statement. */
     boolean tryResumeCall() {
         if (firstOmitted != null) {
             requireNonNull(session.findCall()).resumeAt(firstOmitted, omittedCount);
+        } else if (omitsRepetition) {
+            requireNonNull(session.findCall()).resumeMerged();
         }
-        return firstOmitted != null;
+        return firstOmitted != null || omitsRepetition;
     }
 
     /** The last {@code droppedCount} statements of the record are not replayed. */

@@ -213,6 +213,33 @@ class CallRepetitionTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"DO 0, true", "SAVEPOINT s, false"})
+    void callBesideAHandlerIsMergedAgainAfterAConflict(String firstStatement, boolean isReplayable) {
+        caller.execute("""
+                CREATE PROCEDURE p() BEGIN
+                  DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END;
+                  %s;
+                  BEGIN
+                    DECLARE old_balance INT;
+                    SELECT balance INTO old_balance FROM wallet WHERE id = 1;
+                    IF old_balance > 0 THEN UPDATE seat SET buyer = buyer + 1 WHERE id = 2; END IF;
+                  END;
+                  SET @count = @count + 1;
+                END;
+                SET @count = 0; UPDATE seat SET buyer = 10;
+                BEGIN; SELECT COUNT(*) FROM seat WHERE buyer > 0""".formatted(firstStatement));
+        other.execute("UPDATE seat SET buyer = 20");
+        caller.execute("CALL p()");
+        other.execute("UPDATE wallet SET balance = 99");
+
+        assertThat(caller.<Boolean>callSession(session -> session.getRecorder().isReplayable()))
+                .isEqualTo(isReplayable);
+        assertThat(caller.getErrorNumber("COMMIT")).isZero();
+        assertThat(caller.queryRow("SELECT buyer, @count FROM seat WHERE id = 2"))
+                .isEqualTo("21|1");
+    }
+
+    @ParameterizedTest
     @CsvSource({"DO 0, 0, 40, yes", "SELECT 1, 1213, 50, NULL"})
     void conflictOfACommitRepeatsTheTransactionOrSkipsContinueHandlers(
             String output, int errorNumber, int balance, String isDone) {

@@ -2,6 +2,7 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,28 @@ class OpenTransactionCallTest {
 
         cluster.executeStatement(other, "COMMIT");
         assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "call_with_result_set_stays_stepwise", message = "the error of COMMIT.*but was: 1213")
+    void commitIgnoresLocalVariablesOfACallWithAResultSet() {
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE book() BEGIN
+                  DECLARE sold_count INT;
+                  DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END;
+                  SELECT sold INTO sold_count FROM event WHERE id = 1;
+                  SELECT 'booking';
+                  IF sold_count < 10 THEN UPDATE seat SET buyer = buyer * 2 WHERE id = 1; END IF;
+                END""");
+        cluster.executeStatement(other, "UPDATE seat SET buyer = 1");
+        cluster.executeScript(caller, "BEGIN; SELECT COUNT(*) FROM seat WHERE buyer > 0");
+        cluster.executeStatement(other, "UPDATE seat SET buyer = 2");
+        cluster.executeStatement(caller, "CALL book()");
+        cluster.executeStatement(other, "UPDATE event SET sold = 1 WHERE id = 1");
+
+        assertThat(cluster.tryStatement(caller, "COMMIT"))
+                .as("the error of COMMIT")
+                .isZero();
     }
 
     @Test
