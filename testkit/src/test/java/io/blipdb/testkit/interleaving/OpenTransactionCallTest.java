@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
@@ -48,6 +49,27 @@ class OpenTransactionCallTest {
         CompletableFuture<Response> call = cluster.startStatement(caller, "CALL sell()");
 
         assertThat(cluster.tryStatement(other, "UPDATE event SET name = 2 WHERE id = 1"))
+                .isZero();
+
+        cluster.executeStatement(other, "COMMIT");
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    @ExpectedFailure(issue = "nowait_in_call_locks_out_of_order", message = "lock of the later statement")
+    void readThatDoesNotWaitLocksAfterTheEarlierStatements(String option) {
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE sell_and_read() BEGIN
+                  UPDATE seat SET buyer = 1 WHERE id = 1;
+                  SELECT name INTO @name FROM event WHERE id = 1 FOR UPDATE %s;
+                END""".formatted(option));
+        cluster.executeScript(other, "BEGIN; " + LOCK_SEAT);
+        cluster.executeScript(caller, "BEGIN");
+        CompletableFuture<Response> call = cluster.startStatement(caller, "CALL sell_and_read()");
+
+        assertThat(cluster.tryStatement(other, LOCK_EVENT))
+                .as("error from the lock of the later statement")
                 .isZero();
 
         cluster.executeStatement(other, "COMMIT");
