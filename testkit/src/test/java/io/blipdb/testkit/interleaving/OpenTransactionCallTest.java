@@ -1,6 +1,5 @@
 package io.blipdb.testkit.interleaving;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
