@@ -60,6 +60,7 @@ final class SqlCluster implements AutoCloseable {
     private static final Duration LOG_ROUND_TIME = Duration.ofNanos(40 * LATENCY_NANOS);
 
     private final Duration evictionTimeout;
+    private final @Nullable AuditSinks audit;
     private final Scheduler scheduler;
     private final SimulatedCluster cluster;
     private final List<SqlEngine> engines = new ArrayList<>();
@@ -81,24 +82,27 @@ final class SqlCluster implements AutoCloseable {
     SqlCluster(
             long seed, UnaryOperator<Variant> variantDecorator, Duration evictionTimeout, @Nullable AuditSinks audit) {
         this.evictionTimeout = evictionTimeout;
+        this.audit = audit;
         scheduler = new Scheduler(seed);
         Variant variant = variantDecorator.apply(new ThreadSafeBroadcasts(scheduler));
         cluster = new SimulatedCluster(new SimulationContext(
                 scheduler, createProfile(), variant, new Trace(scheduler, null), new RowDeltaEvaluator()));
         cluster.getNodes().forEach(cluster::startNode);
         Progress.awaitCondition(scheduler, "the cluster has formed", cluster::areAllPrimary, cluster);
-        for (SimulatedNode node : cluster.getNodes()) {
-            var options = new SqlEngineOptions(
-                    node.toString(),
-                    "",
-                    2,
-                    Duration.ofHours(1),
-                    Path.of(System.getProperty("java.io.tmpdir")),
-                    new SecretCipher("test"),
-                    null,
-                    audit);
-            engines.add(new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of));
-        }
+        cluster.getNodes().forEach(node -> engines.add(createEngine(node)));
+    }
+
+    private SqlEngine createEngine(SimulatedNode node) {
+        var options = new SqlEngineOptions(
+                node.toString(),
+                "",
+                2,
+                Duration.ofHours(1),
+                Path.of(System.getProperty("java.io.tmpdir")),
+                new SecretCipher("test"),
+                null,
+                audit);
+        return new SqlEngine(node.getProcess().getTransactionManager(), options, Map::of);
     }
 
     SimulatedConnection openConnection(int nodeId) {
@@ -263,6 +267,16 @@ final class SqlCluster implements AutoCloseable {
                 cluster.getNode((nodeId + 1) % MEMBER_COUNT).getProcess().getTransactionManager();
         Progress.awaitCondition(scheduler, "the paused node is evicted", () -> !peer.isMemberInView(nodeId), cluster);
         return resume;
+    }
+
+    /** Cuts the power of a node without connections, starts it at once, and returns when all nodes are primary. */
+    void rebootNode(int nodeId) {
+        SimulatedNode node = cluster.getNode(nodeId);
+        awaitResult(CompletableFuture.runAsync(engines.get(nodeId)::close, Thread::startVirtualThread));
+        node.losePower();
+        cluster.startNode(node);
+        Progress.awaitCondition(scheduler, "all nodes are primary", cluster::areAllPrimary, cluster);
+        engines.set(nodeId, createEngine(node));
     }
 
     /** Removes a node from the configuration, and returns once the next node has applied the view without it. */
