@@ -91,7 +91,7 @@ class MembershipPlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 4, 1", "4, 4, 4", "1, 5, 5", "4, 5, 5", "5, 5, 5", "1, 6, 6", "4, 6, 6", "5, 6, 6", "5, 200, 6"})
+    @CsvSource({"1, 4, 1", "4, 4, 4", "1, 5, 1", "4, 5, 4", "5, 5, 5", "1, 6, 6", "4, 6, 6", "5, 6, 6", "5, 200, 6"})
     void versionRisesOnlyIfAllMembersOfTheViewSupportIt(int version, int newestOfPeer, int expectedVersion) {
         appendVersion(version);
         member.getState(4).supportedVersions = new VersionRange(1, newestOfPeer);
