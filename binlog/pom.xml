@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.blipdb</groupId>
     <artifactId>blipdb</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>blipdb-binlog</artifactId>
   <description>The binary log of the cluster, and the follower of an external source.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.blipdb</groupId>
     <artifactId>blipdb</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>blipdb-distribution</artifactId>
   <description>Command-line entry point and release archive.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.blipdb</groupId>
     <artifactId>blipdb</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>blipdb-replication</artifactId>
   <description>Certified key-value transactions.</description>

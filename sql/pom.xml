@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.blipdb</groupId>
     <artifactId>blipdb</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>blipdb-sql</artifactId>
   <description>SQL parser, catalog, planner, executor and sessions.</description>
