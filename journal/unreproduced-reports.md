@@ -65,8 +65,20 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
 - A routed queue worker's `COMMIT` got 1213 for a conflict on a table into which it had only inserted a generated key, while `FLUSH TABLES WITH READ LOCK` waited and one disk stalled. Without faults, 1,364 jobs beside 76 such statements all committed.
 - In the history check of release 0.4.0, 13 transactions got 1213 for a lock cycle after their insert of a child had been answered. [Two related bugs are fixed](independent-check.md#review-of-the-checker-and-of-two-findings), but neither gave that message at that point.
+- A routed statement that ends nodes ended three of five in one of nine attempts, and two in the others. That attempt's node logs were not kept. A node that stalls for over 2 s before it exits may let the request reach a third.
+- In a history with table locks on three shared cores, 109 probes with a timeout of 1 s got 1205, and commits paused for up to 12 s. All data was right.
+- With 5,300 connections on starved nodes, 34 routed logins got 1040 without a fault.
+- A removed member still answers `/ready` with 200 two seconds after the change.
+- `REGEXP REPEAT('\\p{', 21000)` outlasted a time limit of 1 s by 6 s: the translation of a pattern is quadratic, and cannot be interrupted.
+- In a definer's procedure, the roles of `SET ROLE` do not reach a routine of the same definer, which gets 1142 where MySQL succeeds.
 
 ## Only read in the code, and not tried
 
 - `LockCapacity.fitRequest` may drop the locks of unique keys when requests race at half of the lock table's capacity.
 - A donor's restart drops the pin of its log, so a joiner may need a second full copy.
+- `StreamTransport` may close a whole channel for a ticket that arrives after a resumption, and does not bound the input that it defers during one.
+- After a move, `COM_CHANGE_USER` without a collation may change the character set, and a replay may give a NULL parameter another type.
+- `log-entry.sha256` is not in a backup's manifest, so `verify` may miss its damage. `prune-archive` on a shared prefix prunes the archive of the newest backup's cluster.
+- The position of a peer that stopped as diverged may keep members answering 1047. A standby's generation is a wall-clock time, so a clock that ran ahead may revoke its successor.
+- One release that grants thousands of requests, each of which then searches far for a cycle, may be quadratic within one log entry.
+- `CounterReservations.checkWrites` does not test a passing upgrade against the columns that the passed holders have read. `LockRules.mayCloseCycle` may miss a request that has released all of its holder's locks.

@@ -1,0 +1,33 @@
+# Independent tests of release 0.5.0
+
+Testers who wrote none of the code ran real processes on three to six cores of a busy machine, so their times say little. Each find has its file in [`bugs/`](bugs), or a row in the [known issues](../docs/known-issues.md).
+What they suspected without proof is in [reports that no test reproduces](unreproduced-reports.md).
+
+## Of release 0.4.0
+
+| Area | Finds | What held |
+|---|---|---|
+| Histories with member changes | 6: five in standbys and their promotion, and a schema change that took a worker's job | 126,000 operations on three to seven members through 56 faults, among them 22 member changes, power losses, rollbacks and jumps of the wall clock. No acknowledged commit was lost, and no answer was wrong. The load was 50 to 190 operations a second. |
+| Drivers and the router | 3: a pipelined write after an eviction, a closed routed writer, and a refused login | 266,000 requests gave the same rows directly and through a router with 369 faults. 6,000 pooled connections lost and repeated no commit in 10 faults. PHP, mysql2 and r2dbc-mysql had no error in 50 cuts. |
+| Backups and the archive | 6, of which four lost archived entries | Restores to seqnos within large writesets and across `member add`, full volumes, and concurrent `backup create` commands |
+
+## Of the fixes
+
+| Fixes | Finds | Of those, caused by a fix | What held |
+|---|--:|--:|---|
+| Budgets of statements | 4 | 1 | 3,125 generated regular expressions and about 4,000 other expressions gave the answers of 0.4.0. Slow scans beside 2 GB of writes were exact. |
+| Access, cursors and promotion | 2 | 2 | 72 cases of access against MySQL 8.4, with no escalation. About 90,000 cursor executions through 18 faults. Three successive promotions. |
+| Calls | 6 | 3 | About 340 interleavings against MySQL 8.4. 3,445 transfers, also through a router with pauses and cuts. The same checker found wrong balances on 0.4.0. |
+| Locks | 4 | 3 | A history of 21,101 operations with 13 faults. 162 moves of lock holders, none of which lost or leaked a lock silently. |
+
+## Changed tests
+
+Testers also read the changes to existing tests in their areas. These are not as they were.
+
+| Test | Change | Reason |
+|---|---|---|
+| `RollingUpgradeTest` | It starts from 0.4.0 instead of 0.3.0. | A rolling upgrade spans one cluster version. Directories of all releases are still opened. |
+| `LockWorkload` | Cancellations, a view change and releases follow each other on one table, so each has fewer locks. | It is new in this release. Growth is still measured between two sizes. |
+| `LoginSafetyTest` | An account statement whose wait is killed closes its connection, instead of succeeding. | [Success promises that the change is in force](bugs/killed-account-statement-returns-early.md). |
+| `SnapshotPrivilegeTest` | A view without its definer is 1045 instead of 1356. | That is MySQL's error. The read is still refused. |
+| `MappedWitnessTest` | A witness without a known volume no longer counts. | [It could be stale](bugs/stale-witness.md). |
