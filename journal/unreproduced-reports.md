@@ -82,3 +82,4 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - The position of a peer that stopped as diverged may keep members answering 1047. A standby's generation is a wall-clock time, so a clock that ran ahead may revoke its successor.
 - One release that grants thousands of requests, each of which then searches far for a cycle, may be quadratic within one log entry.
 - `CounterReservations.checkWrites` does not test a passing upgrade against the columns that the passed holders have read. `LockRules.mayCloseCycle` may miss a request that has released all of its holder's locks.
+- An index on an ordinary expression may keep values of release 0.2.0 between the upgrade and [the scan of its row](table-migration.md). A test needs a new fixture, and a way to suspend that scan.
