@@ -9,6 +9,13 @@ import java.util.List;
  * @param block the one that declares it
  */
 record Handler(List<ConditionFilter> filters, boolean exitsBlock, Label body, Program.Span block) {
+    /** Returns whether the handler matches the number or SQL state of {@code condition}, and not only its category. */
+    boolean namesCondition(Condition condition) {
+        return filters.stream()
+                .anyMatch(
+                        filter -> !(filter instanceof ConditionFilter.Category) && filter.matchesCondition(condition));
+    }
+
     boolean isWithinBlockOf(Handler other) {
         return other.block.containsIndex(body.getIndex());
     }

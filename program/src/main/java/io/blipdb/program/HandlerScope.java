@@ -17,19 +17,17 @@ record HandlerScope(
 
     /** Returns the most specific handler of the innermost block that has one for {@code condition}. */
     @Nullable
-    Handler findHandler(Condition condition, Resumability resumability) {
+    Handler findHandler(Condition condition) {
         Handler found = null;
         int specificity = -1;
         for (Handler handler : handlers) {
             for (ConditionFilter filter : handler.filters()) {
-                if ((handler.exitsBlock() || resumability.permitsFilter(filter))
-                        && filter.getSpecificity() > specificity
-                        && filter.matchesCondition(condition)) {
+                if (filter.getSpecificity() > specificity && filter.matchesCondition(condition)) {
                     found = handler;
                     specificity = filter.getSpecificity();
                 }
             }
         }
-        return found != null || parent == null ? found : parent.findHandler(condition, resumability);
+        return found != null || parent == null ? found : parent.findHandler(condition);
     }
 }

@@ -22,7 +22,7 @@ public final class Interpreter<S> {
     private record ActiveHandler(
             Handler handler,
             Condition condition,
-            Resumability resumability,
+            boolean needsResolution,
             List<Condition> conditions,
             long rowCount,
             int raiseIndex,
@@ -43,7 +43,7 @@ public final class Interpreter<S> {
     private int index;
     private boolean hasReturned;
     private @Nullable Condition error;
-    private Resumability errorResumability = Resumability.ANY_HANDLER;
+    private boolean errorNeedsResolution;
     private @Nullable Condition unresolvedError;
 
     /** Starts {@code program} with {@code conditions} and {@code rowCount} in its diagnostics area. */
@@ -64,7 +64,7 @@ public final class Interpreter<S> {
         copy.index = index;
         copy.hasReturned = hasReturned;
         copy.error = error;
-        copy.errorResumability = errorResumability;
+        copy.errorNeedsResolution = errorNeedsResolution;
         copy.unresolvedError = unresolvedError;
         return copy;
     }
@@ -87,12 +87,12 @@ public final class Interpreter<S> {
         return error;
     }
 
-    /** Returns which of the caller's handlers may take the result of {@link #findError}. */
-    public Resumability getErrorResumability() {
-        return errorResumability;
+    /** Returns {@link Outcome#needsResolution} for the result of {@link #findError}. */
+    public boolean errorNeedsResolution() {
+        return errorNeedsResolution;
     }
 
-    /** Returns an error of restricted {@link Resumability} that was last taken by a handler which does not name it. */
+    /** Returns an error with {@link Outcome#needsResolution} that was last taken by a handler which does not name it. */
     public @Nullable Condition findUnresolvedError() {
         return unresolvedError;
     }
@@ -196,7 +196,7 @@ public final class Interpreter<S> {
             raiseFailure(
                     outcome.conditions(),
                     outcome.error(),
-                    outcome.resumability(),
+                    outcome.needsResolution(),
                     switch (instruction) {
                         case Instruction.Branch<S> branch -> branch.end().getIndex();
                         case Instruction.EvaluateOperand<S> operand ->
@@ -349,9 +349,9 @@ public final class Interpreter<S> {
         }
         if (isError
                 && active != null
-                && active.resumability() != Resumability.ANY_HANDLER
+                && active.needsResolution()
                 && active.condition().number() == condition.number()) {
-            raiseFailure(area, condition, Resumability.SPECIFIC_HANDLER, index + 1);
+            raiseFailure(area, condition, true, index + 1);
         } else {
             raiseConditions(area, isError ? condition : null, index + 1);
         }
@@ -370,17 +370,17 @@ public final class Interpreter<S> {
     private void raiseConditions(List<Condition> raised, @Nullable Condition raisedError, int nextIndex) {
         conditions = raised;
         if (raisedError != null) {
-            raiseFailure(raised, raisedError, Resumability.ANY_HANDLER, nextIndex);
+            raiseFailure(raised, raisedError, false, nextIndex);
         } else if (hasReturned || !activateWarningHandler(raised, nextIndex)) {
             index = nextIndex;
         }
     }
 
-    private void raiseFailure(List<Condition> raised, Condition raisedError, Resumability resumability, int nextIndex) {
+    private void raiseFailure(List<Condition> raised, Condition raisedError, boolean needsResolution, int nextIndex) {
         conditions = raised;
-        if (!activateHandler(raisedError, raised, resumability, nextIndex)) {
+        if (!activateHandler(raisedError, raised, needsResolution, nextIndex)) {
             error = raisedError;
-            errorResumability = resumability;
+            errorNeedsResolution = needsResolution;
             index = program.getLength();
         }
     }
@@ -390,29 +390,26 @@ public final class Interpreter<S> {
         for (int position = raised.size() - 1; position >= 0; position--) {
             Condition condition = raised.get(position);
             if (condition.level() != Condition.Level.ERROR
-                    && program.getHandlerScope(index).findHandler(condition, Resumability.ANY_HANDLER) != null) {
-                return activateHandler(condition, raised, Resumability.ANY_HANDLER, resumeIndex);
+                    && program.getHandlerScope(index).findHandler(condition) != null) {
+                return activateHandler(condition, raised, false, resumeIndex);
             }
         }
         return false;
     }
 
     private boolean activateHandler(
-            Condition condition, List<Condition> raised, Resumability resumability, int resumeIndex) {
-        Handler handler = program.getHandlerScope(index).findHandler(condition, resumability);
+            Condition condition, List<Condition> raised, boolean needsResolution, int resumeIndex) {
+        Handler handler = program.getHandlerScope(index).findHandler(condition);
         if (handler == null || program.getHandlerScope(index).isPending(handler)) {
             return false;
         }
         conditions = raised;
-        if (resumability != Resumability.ANY_HANDLER) {
-            boolean isNamed = handler.filters().stream()
-                    .anyMatch(filter ->
-                            Resumability.SPECIFIC_HANDLER.permitsFilter(filter) && filter.matchesCondition(condition));
-            unresolvedError = isNamed ? null : condition;
+        if (needsResolution) {
+            unresolvedError = handler.namesCondition(condition) ? null : condition;
         }
         activeHandlers = append(
                 activeHandlers,
-                new ActiveHandler(handler, condition, resumability, raised, rowCount, index, resumeIndex));
+                new ActiveHandler(handler, condition, needsResolution, raised, rowCount, index, resumeIndex));
         index = handler.body().getIndex();
         return true;
     }
@@ -421,6 +418,10 @@ public final class Interpreter<S> {
     private void endHandler() {
         ActiveHandler ended = activeHandlers.getLast();
         Handler handler = ended.handler();
+        if (ended.needsResolution() && !handler.exitsBlock() && !handler.namesCondition(ended.condition())) {
+            // Even after the handler's ROLLBACK, the statements that follow were written for the lost transaction.
+            unresolvedError = ended.condition();
+        }
         int remainingCount = activeHandlers.size() - 1;
         while (handler.exitsBlock()
                 && remainingCount > 0

@@ -34,9 +34,7 @@ public final class Program<S> {
 
     /** Returns whether a handler would take {@code condition} from at least one statement. */
     public boolean hasHandlerFor(Condition condition) {
-        return hasHandler
-                && handlerScopes.stream()
-                        .anyMatch(scope -> scope.findHandler(condition, Resumability.ANY_HANDLER) != null);
+        return hasHandler && handlerScopes.stream().anyMatch(scope -> scope.findHandler(condition) != null);
     }
 
     int getLength() {

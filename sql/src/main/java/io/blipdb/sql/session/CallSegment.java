@@ -292,7 +292,7 @@ final class CallSegment {
                 runner.executeRequest(stack, request, null);
                 return true;
             }
-            if (syntax instanceof SessionStatement.Begin || syntax instanceof SessionStatement.Rollback) {
+            if (syntax instanceof SessionStatement.Rollback) {
                 stack.clearUnresolvedError();
             }
             if (standaloneKeys.contains(currentKey) || !root.isRepeatable()) {

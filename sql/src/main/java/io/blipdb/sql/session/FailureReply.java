@@ -1,6 +1,5 @@
 package io.blipdb.sql.session;
 
-import io.blipdb.program.Resumability;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
@@ -38,7 +37,7 @@ record FailureReply(
         SqlException error = describeFailure(cause);
         ProcedureCall call = session.findCall();
         if (call != null && !request.isReplay()) {
-            call.setResumability(chooseResumability(error, cause));
+            call.setNeedsResolution(needsResolution(error, cause));
         }
         undoStatement(error);
         attempt.restoreAutocommit();
@@ -56,15 +55,11 @@ record FailureReply(
      * In MySQL only a lock cycle rolls a transaction back, and never at its commit. A program that is not written for the other
      * cases would go on without its earlier writes, and report them as done.
      */
-    private Resumability chooseResumability(SqlException error, Throwable cause) {
-        if (commits.isPending() && !position.ownsTransaction()) {
-            return Resumability.NO_HANDLER;
-        }
-        return error.getCode() == ErrorCode.LOCK_DEADLOCK
-                        && !position.ownsTransaction()
-                        && !Failures.hasReason(cause, TransactionException.Reason.DEADLOCK)
-                ? Resumability.SPECIFIC_HANDLER
-                : Resumability.ANY_HANDLER;
+    private boolean needsResolution(SqlException error, Throwable cause) {
+        return !position.ownsTransaction()
+                && (commits.isPending()
+                        || (error.getCode() == ErrorCode.LOCK_DEADLOCK
+                                && !Failures.hasReason(cause, TransactionException.Reason.DEADLOCK)));
     }
 
     /** As in MySQL, the handlers of a procedure find its transaction open after error 1412. */

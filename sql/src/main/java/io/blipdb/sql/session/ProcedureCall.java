@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.blipdb.program.Condition;
-import io.blipdb.program.Resumability;
 import io.blipdb.replication.CommitTag;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.error.ErrorCode;
@@ -50,6 +49,9 @@ final class ProcedureCall extends ForwardingClient {
     /** After this many repetitions, a call that has a conflict continues stepwise. */
     private static final int MAX_MERGED_REPETITION_COUNT = 10;
 
+    /** Past this many refused statements the call ends, because a loop may be retrying one that can never succeed. */
+    private static final int MAX_REFUSAL_COUNT = 1000;
+
     private final Session session;
     private final StatementRequest request;
 
@@ -75,14 +77,14 @@ final class ProcedureCall extends ForwardingClient {
 
     private EmbeddedStatement.Usage usage = EmbeddedStatement.Usage.STATEMENT;
     private List<ResultColumn> columns = List.of();
-    private Resumability resumability = Resumability.ANY_HANDLER;
+    private boolean needsResolution;
     private boolean hasSentRows;
 
     /** Whether {@link #checkNoUnresolvedError} has refused the current statement. */
     private boolean isRefused;
 
-    /** Whether handlers have got such a refusal already. The next ends the call, which might otherwise retry for ever. */
-    private boolean hasDeliveredRefusal;
+    /** The number of refusals that handlers have got since the error became unresolved. */
+    private int refusalCount;
 
     /** The number of the latest statements of which the client has received nothing. */
     private int hiddenStepCount;
@@ -239,25 +241,27 @@ final class ProcedureCall extends ForwardingClient {
     }
 
     /** Precedes the error of the current statement. */
-    void setResumability(Resumability newResumability) {
-        resumability = newResumability;
+    void setNeedsResolution(boolean newNeedsResolution) {
+        needsResolution = newNeedsResolution;
     }
 
     /** Throws the error that has rolled back the transaction, if {@code plan} would continue that transaction without its writes. */
-    void checkNoUnresolvedError(Plan plan, @Nullable Object[] parameters) {
+    void checkNoUnresolvedError(Plan plan) {
         Condition error = isInSegment() ? null : getPosition().stack().findUnresolvedError();
-        if (error != null && dependsOnTransaction(plan, parameters)) {
+        if (error != null && dependsOnTransaction(plan)) {
             isRefused = true;
             throw new ProgramException(error);
         }
     }
 
-    /** A handler may call a procedure, or drop its temporary tables, before its ROLLBACK. */
-    private static boolean dependsOnTransaction(Plan plan, @Nullable Object[] parameters) {
+    /** A handler may read, call a procedure, or drop its temporary tables, before its ROLLBACK. */
+    private static boolean dependsOnTransaction(Plan plan) {
         if (plan.syntax() instanceof SchemaStatement.DropTable drop && drop.temporary()) {
             return false;
         }
-        return plan.isCall() ? plan.readsDataInArguments() : plan.canFailTransaction(parameters);
+        return plan.isCall()
+                ? plan.locksRowsInArguments()
+                : plan.commitsFirst() || plan.changesData() || plan.hasLockingRead();
     }
 
     @Override
@@ -314,7 +318,7 @@ final class ProcedureCall extends ForwardingClient {
             // The error would tell the client that nothing has happened.
             session.setCall(null);
             abandon();
-        } else if (isInSegment() || Failures.endsProgram(error) || (isRefused && hasDeliveredRefusal)) {
+        } else if (isInSegment() || Failures.endsProgram(error) || (isRefused && refusalCount >= MAX_REFUSAL_COUNT)) {
             finishCall(error, UpdateResult.EMPTY);
         } else {
             completeStandalone(error);
@@ -358,14 +362,15 @@ final class ProcedureCall extends ForwardingClient {
                 conditions,
                 failure,
                 state.getRowCount(),
-                isRefused ? Resumability.SPECIFIC_HANDLER : resumability);
+                isRefused || needsResolution);
         countStep(!hasSentRows);
-        hasDeliveredRefusal =
-                isRefused || (hasDeliveredRefusal && getPosition().stack().findUnresolvedError() != null);
+        if (isRefused) {
+            refusalCount++;
+        } else if (!hasUnresolvedError()) {
+            refusalCount = 0;
+        }
         // Only standalone statements reach checkNoUnresolvedError.
-        CallPosition position = result.resumability() == Resumability.ANY_HANDLER
-                ? getPosition()
-                : getPosition().toStepwise();
+        CallPosition position = result.needsResolution() ? getPosition().toStepwise() : getPosition();
         scheduleStep(() -> startSegment(position.withResult(result), false, false));
     }
 
@@ -429,7 +434,7 @@ final class ProcedureCall extends ForwardingClient {
                 : getNextStatement(getPosition()).usage();
         collector = null;
         columns = List.of();
-        resumability = Resumability.ANY_HANDLER;
+        needsResolution = false;
         hasSentRows = false;
         isRefused = false;
     }
@@ -441,6 +446,10 @@ final class ProcedureCall extends ForwardingClient {
 
     private CallPosition getPosition() {
         return requireNonNull(step).position();
+    }
+
+    private boolean hasUnresolvedError() {
+        return step != null && step.position().stack().findUnresolvedError() != null;
     }
 
     private boolean isInSegment() {
@@ -462,8 +471,11 @@ final class ProcedureCall extends ForwardingClient {
 
     private void finishCall(@Nullable SqlException error, UpdateResult updateResult) {
         session.getState().getTransaction().setAutocommitForced(false);
-        if (error != null && error.getCode() == ErrorCode.TABLE_DEF_CHANGED) {
-            // The transaction was kept for the handlers. A client takes this error for its rollback.
+        if (error != null
+                && (error.getCode() == ErrorCode.TABLE_DEF_CHANGED
+                        || (error.getCode() == ErrorCode.LOCK_DEADLOCK && hasUnresolvedError()))) {
+            // The transaction was kept for the handlers, or their reads began one. A client takes this error for its
+            // rollback.
             session.getState().getTransaction().rollback();
             session.getRecorder().clearIfEnded();
             session.runAfterLockRelease(

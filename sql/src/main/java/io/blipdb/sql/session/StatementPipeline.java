@@ -191,7 +191,7 @@ final class StatementPipeline {
         }
         ProcedureCall call = session.findCall();
         if (call != null && !request.isReplay()) {
-            call.checkNoUnresolvedError(plan, request.getParameters());
+            call.checkNoUnresolvedError(plan);
         }
         return auditRecord;
     }

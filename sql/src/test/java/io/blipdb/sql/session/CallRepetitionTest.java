@@ -128,8 +128,8 @@ class CallRepetitionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SQLEXCEPTION, 1213, NULL", "1213, 0, yes"})
-    void conflictSkipsAContinueHandlerThatDoesNotNameIt(String filter, int errorNumber, String isHandled) {
+    @CsvSource({"SQLEXCEPTION, 1213", "1213, 0"})
+    void conflictFailsTheCallUnlessItsContinueHandlerNamesIt(String filter, int errorNumber) {
         caller.execute("""
                 CREATE PROCEDURE take_seat() UPDATE seat SET buyer = 1 WHERE id = 1;
                 CREATE PROCEDURE p() BEGIN DECLARE CONTINUE HANDLER FOR %s SET @handled = 'yes'; CALL take_seat(); END;
@@ -138,7 +138,7 @@ class CallRepetitionTest {
 
         assertThat(caller.getErrorNumber("CALL p()")).isEqualTo(errorNumber);
         assertThat(caller.queryRow("COMMIT; SELECT @handled, balance FROM wallet"))
-                .isEqualTo(isHandled + "|100");
+                .isEqualTo("yes|100");
     }
 
     @ParameterizedTest
@@ -147,6 +147,8 @@ class CallRepetitionTest {
             SQLEXCEPTION BEGIN END                     | CALL take_seat(); CALL add_ticket(1)
             SQLEXCEPTION BEGIN END                     | CALL take_seat(); CALL add_ticket(next_number())
             SQLEXCEPTION BEGIN END                     | CALL take_seat(); COMMIT; SET @done = 1
+            SQLEXCEPTION BEGIN END                     | CALL take_seat(); START TRANSACTION; CALL add_ticket(1); COMMIT
+            SQLEXCEPTION RESIGNAL                      | DECLARE CONTINUE HANDLER FOR SQLEXCEPTION ROLLBACK; CALL take_seat(); CALL add_ticket(1)
             SQLEXCEPTION BEGIN END                     | CALL take_seat(); PREPARE s FROM 'INSERT INTO ticket VALUES ()'; EXECUTE s
             SQLEXCEPTION BEGIN END                     | CALL take_seat(); SIGNAL SQLSTATE '45000'
             SQLEXCEPTION BEGIN END                     | REPEAT CALL take_seat(); UNTIL @done END REPEAT
@@ -173,7 +175,7 @@ class CallRepetitionTest {
             SQLEXCEPTION BEGIN DO RELEASE_LOCK('a'); ROLLBACK; END | CALL take_seat()
             SQLEXCEPTION CALL roll_back()                         | CALL take_seat()
             SQLEXCEPTION BEGIN DROP TEMPORARY TABLE IF EXISTS t; ROLLBACK; END | CALL take_seat()
-            SQLEXCEPTION BEGIN END                                | CALL take_seat(); START TRANSACTION
+            SQLEXCEPTION BEGIN END                                | CALL take_seat(); ROLLBACK; START TRANSACTION
             SQLSTATE '40001' BEGIN END                            | CALL take_seat()
             1213 SET @failed = 1                                  | REPEAT SET @failed = 0; CALL take_seat(); UNTIL NOT @failed END REPEAT
             SQLEXCEPTION RESIGNAL                                 | DECLARE CONTINUE HANDLER FOR 1213 BEGIN END; CALL take_seat()
@@ -185,6 +187,23 @@ class CallRepetitionTest {
 
         assertThat(caller.query("CALL p(); COMMIT; SELECT number, balance FROM ticket, wallet"))
                 .containsExactly("1|100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"IF @failed THEN ROLLBACK; END IF, 0", "COMMIT, 1213"})
+    void continueHandlerReachesTheCleanupAfterAConflict(String ending, int errorNumber) {
+        prepareConflict("1062 BEGIN END", """
+                DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @failed = 1;
+                DO GET_LOCK('event', 0);
+                CALL take_seat(); CALL add_ticket(1); CALL add_ticket(2); CALL add_ticket(3);
+                %s;
+                DO RELEASE_LOCK('event')""".formatted(ending));
+
+        assertThat(caller.getErrorNumber("CALL p()")).isEqualTo(errorNumber);
+
+        assertThat(caller.queryRow("COMMIT; SELECT IS_FREE_LOCK('event'), balance FROM wallet"))
+                .isEqualTo("1|100");
+        assertThat(caller.query("TABLE ticket")).isEmpty();
     }
 
     /** Leaves {@code caller} in a transaction that has written, and in which take_seat() gets a conflict. */
@@ -240,9 +259,9 @@ class CallRepetitionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DO 0, 0, 40, yes", "SELECT 1, 1213, 50, NULL"})
-    void conflictOfACommitRepeatsTheTransactionOrSkipsContinueHandlers(
-            String output, int errorNumber, int balance, String isDone) {
+    @CsvSource({"DO 0, 0, 40, 1", "SELECT 1, 1213, 50, 0"})
+    void conflictOfACommitRepeatsTheTransactionOrFailsTheCall(
+            String output, int errorNumber, int balance, int ticketCount) {
         caller.execute("""
                 CREATE PROCEDURE p() BEGIN
                   DECLARE old_balance INT;
@@ -253,7 +272,7 @@ class CallRepetitionTest {
                   %s;
                   SAVEPOINT s;
                   COMMIT;
-                  SET @done = 'yes';
+                  INSERT INTO ticket VALUES ();
                 END;
                 UPDATE seat SET buyer = 50 WHERE id = 2""".formatted(output));
         var pinning = new CompletableFuture<Boolean>();
@@ -265,8 +284,8 @@ class CallRepetitionTest {
         pinning.complete(true);
 
         assertThat(TestConnection.getErrorNumber(call)).isEqualTo(errorNumber);
-        assertThat(caller.queryRow("SELECT buyer, @done FROM seat WHERE id = 2"))
-                .isEqualTo(balance + "|" + isDone);
+        assertThat(caller.queryRow("SELECT buyer, (SELECT COUNT(*) FROM ticket) FROM seat WHERE id = 2"))
+                .isEqualTo(balance + "|" + ticketCount);
     }
 
     @ParameterizedTest

@@ -106,7 +106,7 @@ public final class CallStack {
                 ended.getConditions(),
                 ended.findError(),
                 Math.max(0, context.getState().getRowCount()),
-                ended.getErrorResumability());
+                ended.errorNeedsResolution());
     }
 
     /** Passes on every value that the rest of the call depends on. */

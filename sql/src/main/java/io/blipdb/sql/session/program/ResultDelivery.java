@@ -58,7 +58,8 @@ public record ResultDelivery(Frame frame, ProgramContext context, MemoryAccount 
                     default -> context.getState().getRowCount();
                 };
         context.getState().setRowCount(rowCount);
-        frame.getInterpreter().completeRequest(new Outcome(values, conditions, error, rowCount, result.resumability()));
+        frame.getInterpreter()
+                .completeRequest(new Outcome(values, conditions, error, rowCount, result.needsResolution()));
         return error == null;
     }
 

@@ -1,7 +1,6 @@
 package io.blipdb.sql.session.program;
 
 import io.blipdb.program.Condition;
-import io.blipdb.program.Resumability;
 import io.blipdb.sql.error.ProgramException;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.executor.ResultColumn;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one statement of a stored program has produced.
  *
  * @param conditions its notes and warnings, and then any {@code error}
+ * @param needsResolution see {@link io.blipdb.program.Outcome#needsResolution}
  */
 public record StatementResult(
         List<ResultColumn> columns,
@@ -21,7 +21,7 @@ public record StatementResult(
         List<Condition> conditions,
         @Nullable Condition error,
         long rowCount,
-        Resumability resumability) {
+        boolean needsResolution) {
     public static final StatementResult EMPTY = new StatementResult(List.of(), List.of(), List.of(), null, 0);
 
     public StatementResult(
@@ -30,7 +30,7 @@ public record StatementResult(
             List<Condition> conditions,
             @Nullable Condition error,
             long rowCount) {
-        this(columns, rows, conditions, error, rowCount, Resumability.ANY_HANDLER);
+        this(columns, rows, conditions, error, rowCount, false);
     }
 
     public static StatementResult ofError(SqlException error) {
