@@ -18,3 +18,6 @@ An independent test of it (`replay_finds_no_seat_with_skip_locked`) changed a va
 
 A replay now fails with 1213 unless it finds every row of the original again, which also holds for moves. If the original found none, a local replay may choose any. A move may not, because it already holds the rows of later statements,
 so a routed call that found nothing, moves, and meanwhile reads another filter value still finds nothing. `QueueWorkerLockTest.replayForAnotherQueueDoesNotMissItsJobs` failed in both cases.
+
+A further test (`replay_misses_additional_seats_with_skip_locked`) raised the statement's `LIMIT` instead, and the replay reported too few seats. In a local replay every row is now eligible once those of the original
+have been locked again, which includes the empty original. `replayWithAHigherLimitFindsFurtherJobs` failed before. A move still gets no further rows.

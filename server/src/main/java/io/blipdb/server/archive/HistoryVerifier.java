@@ -131,7 +131,7 @@ final class HistoryVerifier {
         return logged.epoch() < archived.epoch();
     }
 
-    /** Returns once the files that end in {@code suffix} are unchanged for {@code pollCount} polls. */
+    /** Returns once no file that ends in {@code suffix} has appeared or grown for {@code pollCount} polls. Pruning may delete some. */
     private void checkNoWriter(ArchiveHistory history, long clusterId, String suffix, int pollCount)
             throws IOException {
         Map<String, Long> previousSizes = readFileSizes(history, clusterId, suffix);
@@ -139,7 +139,7 @@ final class HistoryVerifier {
         for (int remainingCount = pollCount; remainingCount > 0; remainingCount--) {
             pollDelay.run();
             Map<String, Long> sizes = readFileSizes(history, clusterId, suffix);
-            if (!sizes.equals(previousSizes)) {
+            if (!previousSizes.entrySet().containsAll(sizes.entrySet())) {
                 // One change may be a delayed write of this member.
                 if (hasChanged) {
                     refusal = new IllegalStateException(

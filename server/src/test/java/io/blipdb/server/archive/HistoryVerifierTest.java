@@ -80,6 +80,18 @@ class HistoryVerifierTest {
     }
 
     @Test
+    void pruningIsNotTakenForAnotherWriter() throws IOException {
+        ArchiveHistory history = archive.openHistory(CLUSTER_ID);
+        for (long startMillis : List.of(100L, 200L)) {
+            marks = ArchiveLayout.createFile(history, startMillis, 0, TIMES_SUFFIX);
+            var _ = writeMark();
+            pollActions.add(this::deleteOldestMarks);
+        }
+
+        assertThat(findPosition(0, new FixedLog(1, 20, 1)).lastSeqno()).isEqualTo(10);
+    }
+
+    @Test
     void copyOfARunningClusterLeavesItsArchiveEvenIfThatLaterPauses() throws IOException {
         // The copy is behind the archive, differs from it, or was made at its last entry.
         for (ClusterLog log : List.of(new FixedLog(1, 5, 1), new FixedLog(1, 20, 2), new FixedLog(1, 20, 1))) {
@@ -161,6 +173,12 @@ class HistoryVerifierTest {
         marks.appendRecord(new TimeMark(1000, 10, 1001).encode());
         marks.syncFile();
         return marks.getSizeBytes();
+    }
+
+    private long deleteOldestMarks() throws IOException {
+        return ArchiveLayout.listFiles(List.of(archive), CLUSTER_ID, TIMES_SUFFIX)
+                .getFirst()
+                .delete();
     }
 
     private static void writeEntries(ArchiveHistory history, long firstSeqno, long lastSeqno, long epoch)

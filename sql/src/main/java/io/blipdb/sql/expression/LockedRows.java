@@ -13,16 +13,23 @@ import org.jspecify.annotations.Nullable;
 public final class LockedRows {
     private final ByteWriter hashes = new ByteWriter(Long.BYTES);
     private final long @Nullable [] sortedOriginalHashes;
+    private final boolean allowsFurtherRows;
     private final long maxSizeBytes;
 
-    /** {@code original} is a result of {@link #encode}, or null if every row is eligible. */
-    LockedRows(byte @Nullable [] original, long maxSizeBytes) {
+    /**
+     * {@code original} is a result of {@link #encode}, or null if every row is eligible. With {@code allowsFurtherRows}, every row
+     * is eligible once those of the original have been locked again.
+     */
+    LockedRows(byte @Nullable [] original, boolean allowsFurtherRows, long maxSizeBytes) {
+        this.allowsFurtherRows = allowsFurtherRows;
         this.maxSizeBytes = maxSizeBytes;
         sortedOriginalHashes = original == null ? null : decodeHashes(original);
     }
 
     public boolean isEligible(byte[] key) {
-        return sortedOriginalHashes == null || Arrays.binarySearch(sortedOriginalHashes, hashKey(key)) >= 0;
+        return sortedOriginalHashes == null
+                || (allowsFurtherRows && hashes.getSize() / Long.BYTES >= sortedOriginalHashes.length)
+                || Arrays.binarySearch(sortedOriginalHashes, hashKey(key)) >= 0;
     }
 
     /** Has no effect above {@code maxSizeBytes}, where the transaction's record is discarded. */

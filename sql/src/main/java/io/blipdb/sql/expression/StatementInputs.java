@@ -136,15 +136,14 @@ public final class StatementInputs {
 
     /**
      * In a replay, only the rows that the original execution has locked are eligible. All are if it has left no record of them,
-     * as below cluster version 4, or has locked none, unless the replay {@code isMove} and so holds the rows of later statements.
+     * as below cluster version 4. Further rows may follow them, unless the replay {@code isMove} and so holds the rows of later statements.
      */
     public LockedRows getLockedRows(boolean isMove) {
         checkState(maxSizeBytes > 0, "UNRECORDED is shared between threads, and cannot hold locked rows");
         if (lockedRows == null) {
             Queue<Object> original = originalValues.get(new Source(Kind.LOCKED_ROWS));
             byte[] encoded = original == null ? null : (byte[]) original.element();
-            lockedRows =
-                    new LockedRows(encoded != null && (isMove || encoded.length > 0) ? encoded : null, maxSizeBytes);
+            lockedRows = new LockedRows(encoded, !isMove, maxSizeBytes);
         }
         return lockedRows;
     }

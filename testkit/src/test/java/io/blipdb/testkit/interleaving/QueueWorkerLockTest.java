@@ -86,6 +86,31 @@ class QueueWorkerLockTest {
         assertThat(change.join().errorNumber()).isZero();
     }
 
+    @Test
+    void replayWithAHigherLimitFindsFurtherJobs() {
+        SimulatedConnection administrator = cluster.openConnection(1);
+        cluster.executeScript(administrator, """
+                CREATE TABLE d.setting (id INT PRIMARY KEY, batch_size INT); INSERT INTO d.setting VALUES (1, 1);
+                CREATE TABLE d.outcome (id INT PRIMARY KEY, job_count INT)""");
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE d.take_jobs() BEGIN
+                  DECLARE size, found INT;
+                  SELECT batch_size INTO size FROM setting;
+                  SELECT COUNT(*) INTO found FROM (SELECT id FROM job WHERE done = 0 ORDER BY id LIMIT size FOR UPDATE SKIP LOCKED) AS j;
+                  INSERT INTO outcome VALUES (1, found);
+                END""");
+        SimulatedConnection worker = beginTransaction(0, "SERIALIZABLE");
+        cluster.executeStatement(worker, "CALL take_jobs()");
+        cluster.executeStatement(administrator, "UPDATE d.setting SET batch_size = 2");
+
+        int errorNumber = cluster.tryStatement(worker, "COMMIT");
+
+        assertThat(errorNumber + " "
+                        + cluster.executeStatement(administrator, "SELECT job_count FROM d.outcome")
+                                .listKeys())
+                .isIn("0 [2]", "1213 []");
+    }
+
     /** The procedure reports nothing that depends on the queue, so its replay has the same response whatever it finds. */
     @ParameterizedTest
     @ValueSource(ints = {0, 7})

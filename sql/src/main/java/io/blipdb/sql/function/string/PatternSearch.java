@@ -28,8 +28,8 @@ final class PatternSearch {
     /** Java builds a table for a pattern that starts with a literal, in quadratic time. A leading probe prevents that. */
     private static final int MAX_OPTIMIZED_LENGTH = 1024;
 
-    /** The operator of character classes, within which the flag x permits white space and a comment. */
-    private static final Pattern INTERSECTION = Pattern.compile("&\\s*+[&#]");
+    /** The operator of character classes, within which Java permits empty quotations, and the flag x white space and a comment. */
+    private static final Pattern INTERSECTION = Pattern.compile("&(?:\\s|\\\\Q\\\\E)*+[&#]");
 
     /** In Java each can double the time of one character's test, which cannot be interrupted. */
     private static final int MAX_INTERSECTION_COUNT = 12;
@@ -72,18 +72,18 @@ final class PatternSearch {
         if (pattern.isEmpty() || pattern.contains("[[:<:]]") || pattern.contains("[[:>:]]")) {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
         }
-        int classOffset = pattern.indexOf('[');
+        context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
+        String translated = PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0);
+        int classOffset = translated.indexOf('[');
         if (classOffset >= 0
                 && INTERSECTION
-                                .matcher(pattern)
-                                .region(classOffset, pattern.length())
+                                .matcher(translated)
+                                .region(classOffset, translated.length())
                                 .results()
                                 .count()
                         > MAX_INTERSECTION_COUNT) {
             throw new SqlException(ErrorCode.REGEXP_TIME_OUT);
         }
-        context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
-        String translated = PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0);
         context.reserveCopyMemory(call, BYTES_PER_PATTERN_CHARACTER * translated.length());
         try {
             // A probe could complete an invalid pattern. The empty alternative avoids the table of a literal.

@@ -52,7 +52,7 @@ class PatternProbesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"&&]", "& & ]"})
+    @ValueSource(strings = {"&&]", "& & ]", "&\\\\Q\\\\E&]"})
     void nestedIntersectionsAreLimited(String closing) {
         var context = new StrictEvaluationContext(ZoneOffset.UTC, Instant.EPOCH, _ -> false);
         String pattern = "(?x)" + "[".repeat(22) + "a-z" + closing.repeat(22);
