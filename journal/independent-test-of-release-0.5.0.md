@@ -19,6 +19,8 @@ What they suspected without proof is in [reports that no test reproduces](unrepr
 | Access, cursors and promotion | 2 | 2 | 72 cases of access against MySQL 8.4, with no escalation. About 90,000 cursor executions through 18 faults. Three successive promotions. |
 | Calls | 6 | 3 | About 340 interleavings against MySQL 8.4. 3,445 transfers, also through a router with pauses and cuts. The same checker found wrong balances on 0.4.0. |
 | Locks | 4 | 3 | A history of 21,101 operations with 13 faults. 162 moves of lock holders, none of which lost or leaked a lock silently. |
+| The archive, the copy and the follower | 2 | 2 | Archives of 0.4.0 continued through a rolling upgrade and kills, and restored every row. About 20 scenarios for each of the follower, the copy and replicas changed no value. |
+| The repairs of those finds in replays, patterns and the router | 3 | 2 | The scripts of the earlier finds |
 
 ## Changed tests
 
@@ -31,3 +33,4 @@ Testers also read the changes to existing tests in their areas. These are not as
 | `LoginSafetyTest` | An account statement whose wait is killed closes its connection, instead of succeeding. | [Success promises that the change is in force](bugs/killed-account-statement-returns-early.md). |
 | `SnapshotPrivilegeTest` | A view without its definer is 1045 instead of 1356. | That is MySQL's error. The read is still refused. |
 | `MappedWitnessTest` | A witness without a known volume no longer counts. | [It could be stale](bugs/stale-witness.md). |
+| `DefinitionCorpus` | An error on the origin satisfies a pattern for a difference. One view that casts a column became a procedure, so the follower's view casts only a constant. | That view shows the open `replica_view_loses_collation_of_cast`, which has its own test. |

@@ -3,6 +3,7 @@ package io.blipdb.testkit.operations;
 import static io.blipdb.testkit.operations.Operator.executeScript;
 import static io.blipdb.testkit.operations.Operator.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -223,6 +224,18 @@ class ReplicationKnownIssuesTest {
         assertReplicaApplies(product, """
                 SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
                 CREATE SQL SECURITY INVOKER VIEW german AS SELECT CAST('ß ' AS CHAR) = 'ss' AS is_equal""", "SELECT * FROM shop.german");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "logged_view_rejects_filter_on_mariadb", message = "Illegal mix of collations")
+    void computedTextOfAViewIsFilteredOnAMariaDbReplica() {
+        assertThatCode(() ->
+                        assertReplicaApplies(Product.MARIADB, """
+                        SET NAMES utf8mb4;
+                        CREATE TABLE seat (id INT PRIMARY KEY, buyer_id INT);
+                        INSERT INTO seat VALUES (1, 7), (2, NULL);
+                        CREATE SQL SECURITY INVOKER VIEW sale AS SELECT id, IF(buyer_id IS NULL, 'free', 'sold') AS state FROM seat""", "SELECT id FROM shop.sale WHERE state = 'sold'"))
+                .doesNotThrowAnyException();
     }
 
     private void assertReplicaApplies(String script) throws Exception {

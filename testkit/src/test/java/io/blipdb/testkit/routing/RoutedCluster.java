@@ -34,6 +34,8 @@ final class RoutedCluster implements AutoCloseable {
     private final List<SqlProcess> processes = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
 
+    private int nodesPerZone = Integer.MAX_VALUE;
+
     RoutedCluster(Scheduler scheduler, ClusterProfile profile, Trace trace) {
         this.scheduler = scheduler;
         nodes = new SimulatedCluster(new SimulationContext(
@@ -44,6 +46,15 @@ final class RoutedCluster implements AutoCloseable {
             routes.add(new Route(node.getId(), new Gate(), new Gate()));
         }
         waitUntil(nodes::areAllPrimary, () -> "the cluster has formed");
+    }
+
+    /** Sets the zones that later routers see. Routers are in the zone of node 0. */
+    void setNodesPerZone(int nodeCount) {
+        nodesPerZone = nodeCount;
+    }
+
+    String getZone(int nodeId) {
+        return "zone" + nodeId / nodesPerZone;
     }
 
     Scheduler getScheduler() {

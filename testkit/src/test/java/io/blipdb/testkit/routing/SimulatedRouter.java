@@ -37,7 +37,8 @@ final class SimulatedRouter {
         scheduler = cluster.getScheduler();
         thread = new SimulatedThread(scheduler, gate, gate, () -> scheduler.drawNanos(0.01, 0.3), () -> {});
         List<NodeAddress> nodes = cluster.getNodes().getNodes().stream()
-                .map(node -> new NodeAddress(node.toString(), "zone", "simulated", node.getId() + 1))
+                .map(node ->
+                        new NodeAddress(node.toString(), cluster.getZone(node.getId()), "simulated", node.getId() + 1))
                 .toList();
         Ticker ticker = new Ticker() {
             @Override
@@ -47,7 +48,7 @@ final class SimulatedRouter {
         };
         core = new RouterCore(
                 new RouterCore.Options(
-                        "zone", nodes, 2, MAX_CONNECTIONS, MEMORY_LIMIT_BYTES, NodeDirectory.DEFAULT_POOL),
+                        cluster.getZone(0), nodes, 2, MAX_CONNECTIONS, MEMORY_LIMIT_BYTES, NodeDirectory.DEFAULT_POOL),
                 this::dialNode,
                 ticker,
                 scheduler.getRandom());
