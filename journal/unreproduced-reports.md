@@ -68,6 +68,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - A routed statement that ends nodes ended three of five in one of nine attempts, and two in the others. That attempt's node logs were not kept. A node that stalls for over 2 s before it exits may let the request reach a third.
 - In a history with table locks on three shared cores, 109 probes with a timeout of 1 s got 1205, and commits paused for up to 12 s. All data was right.
 - With 5,300 connections on starved nodes, 34 routed logins got 1040 without a fault.
+- Among 542 commits that locked in one order, one `UPDATE` that closed a hot sale got 1213. MySQL had none in 791.
 - A removed member still answers `/ready` with 200 two seconds after the change.
 - `REGEXP REPEAT('\\p{', 21000)` outlasted a time limit of 1 s by 6 s: the translation of a pattern is quadratic, and cannot be interrupted.
 - In a definer's procedure, the roles of `SET ROLE` do not reach a routine of the same definer, which gets 1142 where MySQL succeeds.

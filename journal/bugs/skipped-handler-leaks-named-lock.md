@@ -14,3 +14,6 @@ Found by an independent test, `skipped_handler_leaks_named_lock`.
 - The `ROLLBACK` of a generic `CONTINUE` handler resolves the error only within that handler.
 
 **Test.** `CallRepetitionTest.continueHandlerReachesTheCleanupAfterAConflict`.
+
+An independent test of this fix (`signal_after_rollback_hides_conflict`) lost a payment: a `CONTINUE` handler rolled back and then left by `SIGNAL`, so the conflict stayed resolved for its caller.
+Any error within such a handler now restores it. That case of `conflictThatAGenericHandlerHidesFailsTheCall` failed before.

@@ -378,6 +378,8 @@ public final class Interpreter<S> {
 
     private void raiseFailure(List<Condition> raised, Condition raisedError, boolean needsResolution, int nextIndex) {
         conditions = raised;
+        // The error can leave the active handlers before their end.
+        activeHandlers.forEach(this::restoreUnresolvedError);
         if (!activateHandler(raisedError, raised, needsResolution, nextIndex)) {
             error = raisedError;
             errorNeedsResolution = needsResolution;
@@ -414,14 +416,19 @@ public final class Interpreter<S> {
         return true;
     }
 
+    /** Even after a CONTINUE handler's ROLLBACK, the statements that follow were written for the lost transaction. */
+    private void restoreUnresolvedError(ActiveHandler active) {
+        Handler handler = active.handler();
+        if (active.needsResolution() && !handler.exitsBlock() && !handler.namesCondition(active.condition())) {
+            unresolvedError = active.condition();
+        }
+    }
+
     /** The handled conditions leave the diagnostics area. EXIT also ends the handlers that were active in its block. */
     private void endHandler() {
         ActiveHandler ended = activeHandlers.getLast();
         Handler handler = ended.handler();
-        if (ended.needsResolution() && !handler.exitsBlock() && !handler.namesCondition(ended.condition())) {
-            // Even after the handler's ROLLBACK, the statements that follow were written for the lost transaction.
-            unresolvedError = ended.condition();
-        }
+        restoreUnresolvedError(ended);
         int remainingCount = activeHandlers.size() - 1;
         while (handler.exitsBlock()
                 && remainingCount > 0
