@@ -65,10 +65,11 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - Unlike in MySQL, `HAVING (SELECT alias)` is sometimes accepted, a binary `? COLLATE utf8mb4_bin` gets 1253, invalid bytes give other results in `NULLIF` and `LOWER`, and strict mode refuses `'053880179051231eabc'` as a `TIME`.
 - A routed queue worker's `COMMIT` got 1213 for a conflict on a table into which it had only inserted a generated key, while `FLUSH TABLES WITH READ LOCK` waited and one disk stalled. Without faults, 1,364 jobs beside 76 such statements all committed.
 - In the history check of release 0.4.0, 13 transactions got 1213 for a lock cycle after their insert of a child had been answered. [Two related bugs are fixed](independent-check.md#review-of-the-checker-and-of-two-findings), but neither gave that message at that point.
-- A routed statement that ends nodes ended three of five in one of nine attempts, and two in the others. That attempt's node logs were not kept. A node that stalls for over 2 s before it exits may let the request reach a third.
+- A routed statement that ends nodes ended three of five in one of nine attempts, and two in the others. That attempt's node logs were not kept. A node that stalls for over 2 s before it exits may let the request reach a third. With nodes that were killed by a signal instead, it did so in one of four rounds on starved cores.
 - In a history with table locks on three shared cores, 109 probes with a timeout of 1 s got 1205, and commits paused for up to 12 s. All data was right.
 - With 5,300 connections on starved nodes, 34 routed logins got 1040 without a fault.
 - Among 542 commits that locked in one order, one `UPDATE` that closed a hot sale got 1213. MySQL had none in 791.
+- Unlike in 0.4.0, a pattern with a class and 15 entities such as `&#39;` got 3699, because `&#` counts as an intersection, and `EXECUTE ... USING` of three 8 MB values got 1038 with a heap of 900 MiB.
 - A removed member still answers `/ready` with 200 two seconds after the change.
 - `REGEXP REPEAT('\\p{', 21000)` outlasted a time limit of 1 s by 6 s: the translation of a pattern is quadratic, and cannot be interrupted.
 - In a definer's procedure, the roles of `SET ROLE` do not reach a routine of the same definer, which gets 1142 where MySQL succeeds.

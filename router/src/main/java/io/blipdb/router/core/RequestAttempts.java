@@ -1,7 +1,9 @@
 package io.blipdb.router.core;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -77,12 +79,15 @@ final class RequestAttempts {
     }
 
     private boolean reachesLimit(Predicate<Attempt> isCounted, boolean hasSeveralZones) {
-        return attempts.stream()
-                        .filter(isCounted)
-                        .<Object>map(attempt ->
-                                hasSeveralZones && !attempt.wasStalled() ? attempt.zone() : attempt.process())
-                        .distinct()
-                        .count()
-                >= MAX_CRASH_COUNT;
+        // A request may have visited one process several times. Its latest attempt decides.
+        Map<NodeProcess, Object> causesByProcess = new HashMap<>();
+        for (Attempt attempt : attempts) {
+            if (isCounted.test(attempt)) {
+                causesByProcess.put(
+                        attempt.process(),
+                        hasSeveralZones && !attempt.wasStalled() ? attempt.zone() : attempt.process());
+            }
+        }
+        return causesByProcess.values().stream().distinct().count() >= MAX_CRASH_COUNT;
     }
 }

@@ -151,6 +151,22 @@ class RequestContainmentTest {
     }
 
     @Test
+    void nodeThatARequestHasVisitedTwiceCountsOnce() {
+        fault = Fault.PAUSE;
+        maxFaultCount = 3;
+        startRouter("ab");
+        sendRequest(session, COM_QUERY, "fault");
+        runFor(Duration.ofSeconds(1));
+        faultedNodes.getLast().silenceEndNanos += Duration.ofSeconds(4).toNanos();
+        fault = Fault.CRASH;
+
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(faultedNodes).hasSize(3).endsWith(faultedNodes.getFirst());
+        assertThat(responses).containsExactly("ok");
+    }
+
+    @Test
     void lossOfAZoneCausesNoError() {
         losesWholeZone = true;
         startRouter("aaab");
