@@ -1,4 +1,6 @@
-# What the fixes of release 0.3.0 cost the on-sale
+# What fixes cost the on-sale
+
+## Release 0.3.0
 
 [Performance](../docs/performance.md) has the latest figures and their method. These are the earlier measurements, each of three alternating runs.
 
@@ -12,3 +14,15 @@ The later commit also locks foreign key parents, index entries and cold counters
 
 With reservations for hot counters, e58ce5df reached 10,914; 15,037; 15,799 write transactions a second against 14,687; 17,361; 20,049, with a p99 of 93.8; 67.3; 62.5 ms against 53.0; 46.4; 39.5.
 The worst blip p99 of 239d87cc was 90; 77; 66 ms against 68; 41; 31.
+
+## Release 0.5.0
+
+Five nodes of two cores behind three routers, on loopback, in a closed loop of 4,500 connections with every answer checked. Three alternating runs of 20 s, after 40 s of warm-up, on one 32-core machine.
+
+| | 5dee1c59 | c48e4619 |
+|---|--:|--:|
+| Write transactions a second | 12,743; 15,347; 16,269 | 15,614; 14,779; 18,025 |
+| The nodes' CPU time for each, with its reads, µs | 761; 633; 598 | 621; 658; 539 |
+
+The medians differ by 2%, and each commit's range is over 20%, so a small cost would not show. Blips, latency, delayed links and stored procedures were not measured, nor were the later fixes of calls and reservations.
+On three starved cores, calls had 3 to 43% less throughput than on 0.4.0 in five pairs of runs.

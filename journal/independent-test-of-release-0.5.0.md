@@ -20,7 +20,7 @@ What they suspected without proof is in [reports that no test reproduces](unrepr
 | Calls | 6 | 3 | About 340 interleavings against MySQL 8.4. 3,445 transfers, also through a router with pauses and cuts. The same checker found wrong balances on 0.4.0. |
 | Locks | 4 | 3 | A history of 21,101 operations with 13 faults. 162 moves of lock holders, none of which lost or leaked a lock silently. |
 | The archive, the copy and the follower | 2 | 2 | Archives of 0.4.0 continued through a rolling upgrade and kills, and restored every row. About 20 scenarios for each of the follower, the copy and replicas changed no value. |
-| The repairs of those finds in replays, patterns and the router | 3 | 2 | The scripts of the earlier finds |
+| The repairs of those finds in replays, patterns and the router | 4 | 3 | The scripts of the earlier finds |
 | The repairs in calls and locks | 1 | 1 | 837 transfers with 15 faults. 73 sell-outs with 162 closings and 11 pauses oversold nothing. A history of 7,700 operations with 5 faults. |
 
 ## Changed tests

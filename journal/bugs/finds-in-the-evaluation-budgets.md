@@ -11,5 +11,5 @@
 
 The probes still deepen the matcher's recursion, so a repeated group such as `^([ab]?c?)*$` gets 3699 on a shorter text than in 0.4.0; the test saw it at 2,000 characters.
 
-A further test evaded the limit on intersections with an empty quotation, `&\Q\E&`, which Java removes before it parses. The count now allows for that, and is taken after the translation, which removes comments.
+A further test (`split_intersection_blocks_event_loops`) evaded the limit on intersections with an empty quotation, `&\Q\E&`, which Java removes before it parses. The count now allows for that, and is taken after the translation, which removes comments.
 That case of `PatternProbesTest.nestedIntersectionsAreLimited` failed before.
