@@ -122,17 +122,21 @@ class ActivityTablesTest {
         holder.execute("BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE");
         var request = CompletableFuture.runAsync(
                 () -> caller.execute("DO 1; CALL migrate(); ALTER USER clerk IDENTIFIED BY 'secret'"));
-        String query =
-                "SELECT info FROM information_schema.processlist WHERE state = 'waiting for row lock' AND info LIKE '%migrate%'";
-        while (connection.query(query).isEmpty()) {
-            Thread.sleep(5);
-        }
+        String query = """
+                SELECT CONCAT('process: ', info) FROM information_schema.processlist
+                  WHERE state = 'waiting for row lock' AND info LIKE '%migrate%'
+                UNION SELECT trx_query FROM information_schema.innodb_trx""";
 
-        List<String> texts = connection.query(query + " UNION SELECT trx_query FROM information_schema.innodb_trx");
+        // The call can leave its wait between two queries, so the assertions use the result that showed it.
+        List<String> texts = connection.query(query);
+        while (texts.stream().noneMatch(text -> text.startsWith("process: "))) {
+            Thread.sleep(5);
+            texts = connection.query(query);
+        }
         holder.execute("COMMIT");
         request.join();
 
-        assertThat(texts).contains("CALL migrate()").noneMatch(text -> text.contains("secret"));
+        assertThat(texts).contains("process: CALL migrate()").noneMatch(text -> text.contains("secret"));
     }
 
     @Test
