@@ -70,6 +70,7 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - With 5,300 connections on starved nodes, 34 routed logins got 1040 without a fault.
 - Among 542 commits that locked in one order, one `UPDATE` that closed a hot sale got 1213. MySQL had none in 791.
 - Unlike in 0.4.0, a pattern with a class and 15 entities such as `&#39;` got 3699, because `&#` counts as an intersection, and `EXECUTE ... USING` of three 8 MB values got 1038 with a heap of 900 MiB.
+- In one run of `ArchiveOutageTest`, a `DELETE` succeeded after writes had stopped. Its table can have been empty, so the test now uses one with a row. That the stop ended by itself is not ruled out.
 - A removed member still answers `/ready` with 200 two seconds after the change.
 - `REGEXP REPEAT('\\p{', 21000)` outlasted a time limit of 1 s by 6 s: the translation of a pattern is quadratic, and cannot be interrupted.
 - In a definer's procedure, the roles of `SET ROLE` do not reach a routine of the same definer, which gets 1142 where MySQL succeeds.

@@ -62,11 +62,12 @@ class ArchiveOutageTest {
         try (var _ = createSmallVolume(node);
                 var _ = original) {
             startAndBackUp();
+            // The table of images can be empty when writes stop, and a statement that changes no row is not refused.
+            executeSql(node, "CREATE TABLE shop.seat (id INT PRIMARY KEY) AS SELECT 1 AS id");
             assertRefused(() -> commitImages(node, SMALL_VOLUME_BYTES / 3));
-            List<String> expectedCount = executeSql(node, "SELECT COUNT(*) FROM shop.poster");
-            assertRefused(() -> executeSql(node, "DELETE FROM shop.poster"));
-            assertRefused(() -> executeSql(node, "UPDATE shop.poster SET image = 'changed'"));
-            assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.poster")).isEqualTo(expectedCount);
+            assertRefused(() -> executeSql(node, "DELETE FROM shop.seat"));
+            assertRefused(() -> executeSql(node, "UPDATE shop.seat SET id = 2"));
+            assertThat(executeSql(node, "SELECT id FROM shop.seat")).containsExactly("1");
 
             Files.createDirectory(archive);
             waitUntilWritable(node);
