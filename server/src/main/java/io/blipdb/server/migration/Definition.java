@@ -8,8 +8,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
-import io.blipdb.sql.binlog.DefinitionSettings;
-import io.blipdb.sql.binlog.DefinitionSettings.ObjectKind;
+import io.blipdb.sql.catalog.DefinitionSettings;
+import io.blipdb.sql.catalog.DefinitionSettings.ObjectKind;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ParserOptions;

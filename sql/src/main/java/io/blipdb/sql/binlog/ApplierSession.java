@@ -3,7 +3,7 @@ package io.blipdb.sql.binlog;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.QualifiedName;
-import io.blipdb.sql.rowevent.SourceRows;
+import io.blipdb.sql.catalog.SourceRows;
 import java.util.Set;
 
 /** A session without a client. Its methods block, and throw a SqlException or a TransactionException. */

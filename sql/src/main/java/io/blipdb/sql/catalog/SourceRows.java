@@ -1,7 +1,7 @@
-package io.blipdb.sql.rowevent;
+package io.blipdb.sql.catalog;
 
 import io.blipdb.replication.Transaction;
-import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.rowevent.RowEvent;
 import java.util.List;
 import java.util.function.BiConsumer;
 

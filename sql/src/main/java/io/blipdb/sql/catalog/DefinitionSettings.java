@@ -1,9 +1,7 @@
-package io.blipdb.sql.binlog;
+package io.blipdb.sql.catalog;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
-import io.blipdb.sql.catalog.Dialect;
-import io.blipdb.sql.catalog.SqlQuoting;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.ProgramDefinition;
 import io.blipdb.sql.parser.tree.SchemaStatement;
