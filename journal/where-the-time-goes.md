@@ -215,3 +215,9 @@ So four nodes committed 28,000 to 30,400 a second, where five had committed as m
 - At 12,000/s the median write took 112 ms, against a floor of 22. A blip's p99 is mostly that latency with one more node missing: a quorum of three must then include a starved node. Star and chain, which force traffic through one node, were worst.
 - Five blips at 12,000/s a quarter of an hour earlier, with 5 withheld cores instead of 9, had a p99 of 303 and 297 ms for the pauses, 221 and 190 for the hosts' isolation, and 268 for the sequencer's zone.
 - The direct run's verification reported different seat checksums on eight of ten clients. Its snapshots raced with abandoned commits that a starved node still delivered. That was reproduced on one machine, where the quiet nodes were equal; these nodes' data was gone by then.
+
+## Questions for release 0.5.0
+
+At 18,000 transactions a second the median write takes 120 ms on five machines, against 33 when idle. Which waits make up the difference, the routers' and the tunnel's included, and do paced writes, fewer active threads or
+another placement remove them? On one machine a packet costs little and no host withholds cores, so this takes five machines for the nodes and eight for the routers and clients. The same machines then show the blips, the
+saturated rate and a restart.
