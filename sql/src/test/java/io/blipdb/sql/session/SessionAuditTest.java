@@ -34,10 +34,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
 class SessionAuditTest {
+    /** Fails while the directory of {@code file} does not exist. */
     private record FileSink(Path file) implements LineSink {
         @Override
         public void appendLine(byte[] line) throws IOException {
-            Files.createDirectories(file.getParent());
             Files.write(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         }
 
@@ -67,8 +67,8 @@ class SessionAuditTest {
     private final TestConnection root;
     private final TestConnection clerk;
 
-    SessionAuditTest(@TempDir Path parent) {
-        directory = parent.resolve("audit");
+    SessionAuditTest(@TempDir Path parent) throws IOException {
+        directory = Files.createDirectory(parent.resolve("audit"));
         database = new TestDatabase(
                 new MemoryStore(), category -> new FileSink(directory.resolve(category.getFilePrefix() + "-1.jsonl")));
         root = database.connect();
@@ -203,7 +203,6 @@ class SessionAuditTest {
     void unwritableLogRefusesOnlyAuditedStatementsAndLosesNoRecord() throws IOException {
         clerk.execute("BEGIN; DELETE FROM seat WHERE id = 2");
         Files.move(directory, directory.resolveSibling("saved"));
-        Files.createFile(directory);
 
         assertThat(clerk.getErrorNumber("DELETE FROM seat")).isEqualTo(1026);
         assertThat(clerk.getErrorNumber("COMMIT")).isZero();
@@ -211,7 +210,7 @@ class SessionAuditTest {
         assertThat(database.connect().query("SELECT id FROM seat")).containsExactly("1");
         assertThat(clerk.getErrorNumber("DROP TABLE seat")).isZero();
 
-        Files.delete(directory);
+        Files.createDirectory(directory);
         while (clerk.getErrorNumber("DO 1") != 0 || root.getErrorNumber("FLUSH PRIVILEGES") != 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
@@ -229,11 +228,10 @@ class SessionAuditTest {
             })
     void unwritableLogPostponesTheRecordOfAChangeByAnUnauditedUser(String sql) throws IOException {
         Files.move(directory, directory.resolveSibling("saved"));
-        Files.createFile(directory);
 
         assertThat(root.getErrorNumber(sql)).isZero();
 
-        Files.delete(directory);
+        Files.createDirectory(directory);
         root.execute("FLUSH PRIVILEGES");
         assertThat(readStatements("changes")).contains(sql + " -> ok 0");
     }
