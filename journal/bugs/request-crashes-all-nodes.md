@@ -24,4 +24,4 @@ An application that retries a fatal statement therefore ends two more nodes.
 189, 471, 152, 30, 12, 0, 39 and 199 needless moves, against 0, 144, 179, 0, 98, 0, 33 and 54 without the preference. A request now avoids a zone only after a suspected crash. In exchange, a node that stalled before it crashed counts by itself.
 
 An independent test of that change (`one_crash_counts_twice_after_blip`) found that one crash counted twice if a request had left the node and returned to it. A process now counts once; `nodeThatARequestHasVisitedTwiceCountsOnce` failed before.
-Two nodes of one zone [can still count twice](open-finds-of-the-last-tests.md).
+Two nodes of one zone could still count twice, which [changed these rules again](stalled-zone-fails-requests.md).

@@ -119,6 +119,11 @@ final class ChannelHealth {
         return oldestNanos == null ? 0 : nowNanos - oldestNanos;
     }
 
+    /** Returns whether the current wait for a heartbeat or a barrier had exceeded the usual latency at {@code pastNanos}. */
+    boolean wasOverdueAt(long pastNanos, long nowNanos) {
+        return Math.max(getPingWaitNanos(nowNanos), barrierWaitNanos) - (nowNanos - pastNanos) > usualLatencyNanos;
+    }
+
     /** Called at each tick with the ping wait of the best channel. */
     void recordCommonWait(long commonWaitNanos, long nowNanos) {
         burstNanos = Math.min(Math.clamp(commonWaitNanos, burstNanos, MAX_BURST_NANOS), getPingWaitNanos(nowNanos));

@@ -1,11 +1,12 @@
 package io.blipdb.router.core;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that one request has left without a response. It may be the reason why they crash. */
 final class RequestAttempts {
@@ -14,8 +15,12 @@ final class RequestAttempts {
     /** A node that is running out of heap answers for a moment after each collection. */
     private static final long MIN_RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A node that runs out of memory stalls first, so it may crash after the request has left, until {@code expiryNanos}. */
-    private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos, boolean wasStalled) {
+    /**
+     * A node that runs out of memory stalls first, so it may crash after the request has left, until {@code expiryNanos}.
+     *
+     * @param isStallSuspect whether the request left a running node whose stall had not preceded it
+     */
+    private record Attempt(NodeChannel channel, NodeProcess process, long expiryNanos, boolean isStallSuspect) {
         String zone() {
             return channel.getNode().zone();
         }
@@ -30,12 +35,23 @@ final class RequestAttempts {
     }
 
     private final List<Attempt> attempts = new ArrayList<>();
+    private long sendNanos;
+
+    void recordSend(long nowNanos) {
+        sendNanos = nowNanos;
+    }
+
+    /** Returns false if {@code channel} was already overdue when the request was last sent. */
+    private boolean mayHaveCausedStall(NodeChannel channel, long nowNanos) {
+        return !channel.getHealth().wasOverdueAt(sendNanos, nowNanos);
+    }
 
     void addAttempt(NodeChannel channel, long nowNanos) {
         attempts.removeIf(attempt -> nowNanos - attempt.expiryNanos() > 0 && !attempt.mayHaveCrashed(nowNanos));
         NodeProcess process = channel.getProcess();
-        boolean wasStalled = !process.hasCrashed() && !process.isSuspected(nowNanos);
-        attempts.add(new Attempt(channel, process, nowNanos + channel.getEvictionTimeoutNanos(), wasStalled));
+        boolean isStallSuspect =
+                !process.hasCrashed() && !process.isSuspected(nowNanos) && mayHaveCausedStall(channel, nowNanos);
+        attempts.add(new Attempt(channel, process, nowNanos + channel.getEvictionTimeoutNanos(), isStallSuspect));
     }
 
     void clear() {
@@ -46,28 +62,43 @@ final class RequestAttempts {
         return attempts.isEmpty();
     }
 
-    /** Returns whether a node that the request has left has crashed, or is still stalled and may yet crash. */
-    boolean hasFailedNode(long nowNanos) {
-        return attempts.stream()
-                .anyMatch(attempt -> attempt.hasCrashed()
-                        || (attempt.channel().hasFailedWithin(MIN_RECOVERY_NANOS)
-                                && nowNanos - attempt.expiryNanos() < 0));
-    }
-
-    /** Selects the zones in which no node may have crashed under the request if one is healthy, and otherwise all. */
-    Predicate<NodeChannel> preferZones(Balancer balancer, long nowNanos) {
-        Predicate<NodeChannel> isIntact =
-                channel -> !mayHaveCrashIn(channel.getNode().zone(), nowNanos);
-        return balancer.hasChannel(isIntact) ? isIntact : _ -> true;
-    }
-
-    private boolean mayHaveCrashIn(String zone, long nowNanos) {
-        return attempts.stream().anyMatch(attempt -> attempt.zone().equals(zone) && attempt.mayHaveCrashed(nowNanos));
+    /**
+     * Returns whether the request may have stalled {@code channel} as its second node: an earlier one has crashed, or has stalled
+     * under it and may yet crash.
+     */
+    boolean mayHaveCausedSecondFailure(NodeChannel channel, long nowNanos) {
+        return !attempts.isEmpty()
+                && mayHaveCausedStall(channel, nowNanos)
+                && attempts.stream()
+                        .anyMatch(attempt -> attempt.hasCrashed()
+                                || (attempt.isStallSuspect()
+                                        && attempt.channel().hasFailedWithin(MIN_RECOVERY_NANOS)
+                                        && nowNanos - attempt.expiryNanos() < 0));
     }
 
     /**
-     * With {@code hasSeveralZones}, the crashes of one zone count once, since they may have a common cause. A node that stalled
-     * first counts by itself, because the request then left it for a node that still worked.
+     * Selects the zones in which the request cannot have stalled or crashed a node if one is healthy, and otherwise all.
+     *
+     * @param current the failing channel that still has the request, if any
+     */
+    Predicate<NodeChannel> preferZones(Balancer balancer, @Nullable NodeChannel current, long nowNanos) {
+        Set<String> avoidedZones = new HashSet<>();
+        for (Attempt attempt : attempts) {
+            if (attempt.isStallSuspect() || attempt.mayHaveCrashed(nowNanos)) {
+                avoidedZones.add(attempt.zone());
+            }
+        }
+        if (current != null && mayHaveCausedStall(current, nowNanos)) {
+            avoidedZones.add(current.getNode().zone());
+        }
+        Predicate<NodeChannel> isIntact =
+                channel -> !avoidedZones.contains(channel.getNode().zone());
+        return balancer.hasChannel(isIntact) ? isIntact : _ -> true;
+    }
+
+    /**
+     * With {@code hasSeveralZones}, the crashes of one zone count once, since they may have a common cause, unless several
+     * of its nodes have stalled under the request, one after the other.
      */
     boolean hasReachedCrashLimit(boolean hasSeveralZones) {
         return reachesLimit(Attempt::hasCrashed, hasSeveralZones);
@@ -79,15 +110,14 @@ final class RequestAttempts {
     }
 
     private boolean reachesLimit(Predicate<Attempt> isCounted, boolean hasSeveralZones) {
-        // A request may have visited one process several times. Its latest attempt decides.
-        Map<NodeProcess, Object> causesByProcess = new HashMap<>();
-        for (Attempt attempt : attempts) {
-            if (isCounted.test(attempt)) {
-                causesByProcess.put(
-                        attempt.process(),
-                        hasSeveralZones && !attempt.wasStalled() ? attempt.zone() : attempt.process());
-            }
-        }
-        return causesByProcess.values().stream().distinct().count() >= MAX_CRASH_COUNT;
+        List<Attempt> counted = attempts.stream().filter(isCounted).toList();
+        long zoneCount = counted.stream().map(Attempt::zone).distinct().count();
+        // A request may have visited one process several times.
+        long processCount = counted.stream()
+                .filter(attempt -> attempt.isStallSuspect() || !hasSeveralZones)
+                .map(Attempt::process)
+                .distinct()
+                .count();
+        return Math.max(zoneCount, processCount) >= MAX_CRASH_COUNT;
     }
 }

@@ -194,9 +194,8 @@ public final class RoutedSession {
     void onChannelFailing(Stream source) {
         // A request under which a second node stalls may be the cause, and would take a third before either has
         // crashed.
-        if (!source.channel()
-                .hasFailedFor(
-                        attempts.hasFailedNode(router.getNowNanos()) ? MAX_LAG_TOLERANCE_NANOS : lagToleranceNanos)) {
+        boolean isSuspect = attempts.mayHaveCausedSecondFailure(source.channel(), router.getNowNanos());
+        if (!source.channel().hasFailedFor(isSuspect ? MAX_LAG_TOLERANCE_NANOS : lagToleranceNanos)) {
             return;
         }
         if (source.equals(probe)) {
@@ -386,7 +385,8 @@ public final class RoutedSession {
      * The channel must be writable, since the images of all sessions that move at once would otherwise be copied to its queue.
      */
     private @Nullable NodeChannel chooseResumptionChannel() {
-        Predicate<NodeChannel> isPreferred = attempts.preferZones(router.getBalancer(), router.getNowNanos());
+        NodeChannel current = stream != null && phase == Phase.REPEATABLE ? stream.channel() : null;
+        Predicate<NodeChannel> isPreferred = attempts.preferZones(router.getBalancer(), current, router.getNowNanos());
         return router.getBalancer()
                 .chooseChannel(isPreferred.and(channel -> channel.getSink().isWritable()));
     }
@@ -497,6 +497,7 @@ public final class RoutedSession {
         }
         byte[] packet = request;
         if (packet != null) {
+            attempts.recordSend(router.getNowNanos());
             target.sendFrame(FrameType.INPUT, body -> body.writeBytes(packet));
         }
     }

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +64,7 @@ class RequestContainmentTest {
     private int maxFaultCount = Integer.MAX_VALUE;
     private boolean commitsBeforeSecondFault;
     private boolean losesWholeZone;
+    private boolean defersResponses;
     private long nowNanos;
     private long lastChannelId;
     private int maxQueuedBytes;
@@ -180,13 +182,42 @@ class RequestContainmentTest {
         assertThat(responses).containsExactly("ok");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, next", "30, next", "60, next", "0, write", "30, write", "60, write"})
+    void blipOfAZoneDelaysNoRequestForLong(int skewMillis, String firstStatement) {
+        startRouter("aabbc");
+        List<RoutedSession> sessions = openSessions();
+        sessions.forEach(client -> sendRequest(client, COM_QUERY, firstStatement));
+        runFor(Duration.ofSeconds(1));
+
+        pauseZoneUnderRequests(sessions, skewMillis);
+        runFor(Duration.ofMillis(200));
+
+        assertThat(responses).hasSize(2 * sessions.size()).containsOnly("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90})
+    void lossOfAStalledZoneCausesNoError(int skewMillis) {
+        startRouter("aabbc");
+        List<RoutedSession> sessions = openSessions();
+        defersResponses = true;
+
+        pauseZoneUnderRequests(sessions, skewMillis);
+        runFor(Duration.ofSeconds(3));
+        nodes.subList(0, 2).forEach(FakeNode::crash);
+        runFor(Duration.ofSeconds(1));
+        defersResponses = false;
+        nodes.subList(2, 5).forEach(FakeNode::resetConnections);
+        runFor(Duration.ofSeconds(2));
+
+        assertThat(responses).hasSize(sessions.size()).containsOnly("ok");
+    }
+
     @Test
     void movesOfLargeSessionsWaitForTheirChannel() {
         startRouter("abc");
-        List<RoutedSession> sessions = IntStream.range(0, 90)
-                .mapToObj(_ -> core.acceptClient(new RecordingClient()))
-                .toList();
-        runFor(Duration.ofSeconds(1));
+        List<RoutedSession> sessions = openSessions();
         sessions.forEach(large -> sendRequest(large, COM_QUERY, "set"));
         runFor(Duration.ofSeconds(1));
 
@@ -217,6 +248,24 @@ class RequestContainmentTest {
         runFor(Duration.ofSeconds(6));
         session = core.acceptClient(new RecordingClient());
         runFor(Duration.ofSeconds(1));
+    }
+
+    private List<RoutedSession> openSessions() {
+        List<RoutedSession> sessions = IntStream.range(0, 90)
+                .mapToObj(_ -> core.acceptClient(new RecordingClient()))
+                .toList();
+        runFor(Duration.ofSeconds(1));
+        return sessions;
+    }
+
+    /** Pauses node 0, and node 1 after {@code skewMillis}, while one request of each session arrives within 90 ms. */
+    private void pauseZoneUnderRequests(List<RoutedSession> sessions, int skewMillis) {
+        for (int elapsedMillis = 0; elapsedMillis <= sessions.size(); elapsedMillis += 5) {
+            nodes.get(0).silenceEndNanos = Long.MAX_VALUE;
+            nodes.get(1).silenceEndNanos = elapsedMillis < skewMillis ? 0 : Long.MAX_VALUE;
+            sessions.stream().skip(elapsedMillis).limit(5).forEach(client -> sendRequest(client, COM_QUERY, "next"));
+            runFor(RouterCore.TICK_INTERVAL);
+        }
     }
 
     private void execute(String... statements) {
@@ -431,7 +480,7 @@ class RequestContainmentTest {
                     outcomesByChannelId.put(id, Map.of(streamId, outcome.encode()));
                 }
                 node.startFault();
-            } else {
+            } else if (!defersResponses) {
                 executedStatements.add(statement);
                 reply(FrameType.RESPONSE, streamId, body -> {
                     createProgress(statement).writeTo(body);

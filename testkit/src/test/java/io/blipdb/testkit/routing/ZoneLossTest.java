@@ -3,7 +3,6 @@ package io.blipdb.testkit.routing;
 import static io.blipdb.testkit.routing.SimulatedClient.COM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.routing.SimulatedClient.Response;
 import io.blipdb.testkit.simulation.cluster.ClusterProfile;
 import io.blipdb.testkit.simulation.environment.Scheduler;
@@ -34,7 +33,6 @@ class ZoneLossTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "zone_that_stalls_then_crashes_fails_requests", message = "the errors of the updates")
     void updatesOutliveALossAfterAStall() {
         assertUpdatesSucceed(() -> {
             var _ = ProcessFaults.pauseNode(cluster.getNodes().getNode(0));
