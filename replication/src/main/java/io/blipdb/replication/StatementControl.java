@@ -91,6 +91,12 @@ public interface StatementControl {
      */
     void preferLatestSnapshot();
 
+    /**
+     * Precedes the execution of a statement in a transaction without writes. It moves to the latest local snapshot, unless the
+     * current one is pinned or an earlier read may have changed. It neither waits nor fails.
+     */
+    void advanceSnapshotIfPossible();
+
     /** Returns whether the current execution has read so many rows that a write would lock its plain reads. */
     boolean hasReadManyRows();
 

@@ -387,6 +387,16 @@ final class TransactionSnapshot {
         return waiter.future();
     }
 
+    /** Moves to the latest local snapshot if {@link #canAdvance} holds. No cursor may be open. */
+    synchronized void advanceIfPossible(List<Access> accesses) {
+        // The check follows the acquisition, so that it covers every commit of that snapshot.
+        try (SharedSnapshot latest = services.appliedState().acquireSnapshot()) {
+            if (canAdvance(accesses)) {
+                replaceSnapshot(latest, generation);
+            }
+        }
+    }
+
     synchronized void cancelAdvance() {
         generation++;
     }

@@ -297,6 +297,11 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public void advanceSnapshotIfPossible() {
+        snapshot.advanceIfPossible(getData().getTable().getAccesses());
+    }
+
+    @Override
     public boolean hasReadManyRows() {
         return data != null && data.getStatementLocks().getPending().rowCount > StatementLocks.LARGE_ROW_COUNT;
     }

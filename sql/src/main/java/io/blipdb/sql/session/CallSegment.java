@@ -319,7 +319,7 @@ final class CallSegment {
             boolean isRefusedWrite = plan != null
                     && plan.needsWriteAccess()
                     && transaction.getCharacteristics().readOnly();
-            boolean writes = plan != null && mayWrite(plan);
+            boolean writes = plan != null && plan.mayWrite();
             boolean readsLikeWrite = writes || (plan != null && needsCurrentReads(plan));
             if (usesData) {
                 setQueryPolicy(isInOpenTransaction && !readsLikeWrite);
@@ -345,8 +345,7 @@ final class CallSegment {
         /** An autocommitted segment reads like a write in all its statements. */
         private boolean needsCurrentReads(Plan plan) {
             return isInOpenTransaction
-                    && plan.needsCurrentReadsInProcedure(
-                            transaction.getCharacteristics().isolationLevel());
+                    && plan.needsCurrentReads(transaction.getCharacteristics().isolationLevel());
         }
 
         /** A write that has read many rows locks them, which would include those of the segment's queries. */
@@ -382,7 +381,7 @@ final class CallSegment {
             return (plan != null && !state.getVariables().isAutocommitEnabled())
                     || isLong
                     || changedRowCount >= MAX_MERGED_ROW_COUNT
-                    || ((plan == null || mayWrite(plan)) && wouldLockQueriedRows())
+                    || ((plan == null || plan.mayWrite()) && wouldLockQueriedRows())
                     || (hasLocked && control.canBlock())
                     || (hasEndedTransaction
                             && !characteristics.equals(
@@ -494,11 +493,6 @@ final class CallSegment {
                         new ResultDescription(columns), Collections.singletonList(values.toArray()), true));
             }
         }
-    }
-
-    /** The statements of a nested procedure count by themselves. */
-    private static boolean mayWrite(Plan plan) {
-        return plan.isCall() ? plan.locksRowsInArguments() : plan.changesData();
     }
 
     private static boolean hasUnlockedRead(Plan plan) {

@@ -7,6 +7,8 @@ import io.blipdb.program.Interpreter;
 import io.blipdb.program.Request;
 import io.blipdb.program.UnsupportedProgramException;
 import io.blipdb.replication.Savepoint;
+import io.blipdb.replication.StatementControl;
+import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.Transaction;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.AccountName;
@@ -398,12 +400,36 @@ final class ProgramRunner {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }
-        context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
+        if (transaction != null && keepsSnapshotInFunction(plan)) {
+            StatementControl statementControl = transaction.getStatementControl();
+            StatementKind invokerKind = statementControl.getLockPolicy().kind();
+            statementControl.updateLockPolicy(policy -> policy.withKind(StatementKind.QUERY));
+            try {
+                context.executePlan(plan, frame.getVariables(), transaction, sink);
+            } finally {
+                statementControl.updateLockPolicy(policy -> policy.withKind(invokerKind));
+            }
+        } else {
+            context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
+        }
         if (setsSqlMode) {
             // As in MySQL, the new mode lasts until the program ends.
             frame.setScope(frame.getScope().withSqlMode(state.getVariables().getSqlMode()));
             state.getVariables().setValue(SystemVariable.SQL_MODE, sessionMode);
         }
+    }
+
+    /** As in InnoDB, a SELECT statement of a function reads the snapshot even if the expression that calls it reads the latest rows. */
+    private boolean keepsSnapshotInFunction(Plan plan) {
+        if (invokers.isEmpty()
+                || !plan.isPlainProgramSelect()
+                || state.getTransaction().isAutocommitted()) {
+            return false;
+        }
+        Plan invokerPlan = invokers.getFirst().getPlan();
+        return !invokerPlan.mayWrite()
+                && invokerPlan.needsCurrentReads(
+                        state.getTransaction().getCharacteristics().isolationLevel());
     }
 
     /** Returns whether {@code syntax} assigns a setting of the session whose name, or null for SET NAMES, passes {@code nameFilter}. */

@@ -10,6 +10,7 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.WouldBlockException;
 import io.blipdb.sql.error.SqlException;
+import io.blipdb.sql.executor.ExecutableStatement;
 import io.blipdb.sql.parser.tree.ShowStatement;
 import io.blipdb.sql.session.RestartPolicy.Recovery;
 import io.blipdb.sql.session.digest.ConflictHistory;
@@ -213,7 +214,8 @@ final class StatementPipeline {
         return !session.getLogins().isConfirmed()
                 || (keepsSnapshot()
                         && !request.isReplay()
-                        && !session.getPrivilegeLease().coversStatement(plan, request.getStartNanos()));
+                        && (prefersCurrentReads(plan)
+                                || !session.getPrivilegeLease().coversStatement(plan, request.getStartNanos())));
     }
 
     private boolean keepsSnapshot() {
@@ -305,11 +307,24 @@ final class StatementPipeline {
             return StatementKind.AUTOCOMMIT;
         }
         boolean isContended = plan.usesTransaction() && getConflictHistory().beginExecution();
-        return request.findCallStep() != null
-                        && plan.needsCurrentReadsInProcedure(
-                                transaction.getCharacteristics().isolationLevel())
+        return needsCurrentReads(plan) && !prefersCurrentReads(plan)
                 ? plan.getWriteKind()
                 : plan.getStatementKind(isContended);
+    }
+
+    private boolean needsCurrentReads(Plan plan) {
+        return plan.needsCurrentReads(transaction.getCharacteristics().isolationLevel());
+    }
+
+    /**
+     * Returns whether the statement is a client's SET or DO in a READ ONLY transaction. No write can depend on its value, so it
+     * remains a query: it advances the snapshot if the earlier reads permit that, and neither locks nor conflicts.
+     */
+    private boolean prefersCurrentReads(Plan plan) {
+        return needsCurrentReads(plan)
+                && transaction.getCharacteristics().readOnly()
+                && request.findCallStep() == null
+                && plan.getKind() == ExecutableStatement.Kind.READ;
     }
 
     private boolean startsBatch() {
@@ -336,6 +351,9 @@ final class StatementPipeline {
         // The confirmation of the login may have found the password expired since the statement was planned.
         PasswordSandbox.checkPlan(session, request.getPlan());
         awaitAuditRecord();
+        if (position == StatementPosition.LATER && prefersCurrentReads(request.getPlan())) {
+            transaction.getTransaction().getStatementControl().advanceSnapshotIfPossible();
+        }
         attempt.execute();
         PasswordSandbox.finishStatement(session, request.getPlan());
         control.recordCompletion();

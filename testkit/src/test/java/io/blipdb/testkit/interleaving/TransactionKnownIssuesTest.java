@@ -34,19 +34,6 @@ class TransactionKnownIssuesTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(issue = "set_subquery_reads_snapshot", message = "the buyer in the variable")
-    void subqueryOfSetReadsTheLatestRowAtRepeatableRead() {
-        cluster.executeScript(first, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; BEGIN; SELECT * FROM seat");
-        cluster.executeStatement(second, "UPDATE seat SET buyer = 7 WHERE id = 1");
-
-        cluster.executeStatement(first, "SET @buyer = (SELECT buyer FROM seat WHERE id = 1)");
-
-        assertThat(cluster.executeStatement(first, "SELECT @buyer").listKeys().toString())
-                .as("the buyer in the variable")
-                .isEqualTo("[7]");
-    }
-
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
     @Test
     @ExpectedFailure(issue = "full_lock_table_refuses_free_rows", message = "the claim.*but was: 1206")

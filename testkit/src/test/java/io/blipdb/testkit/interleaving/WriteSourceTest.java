@@ -124,6 +124,16 @@ class WriteSourceTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "write_fails_for_changed_source", message = "the error of the write.*but was: 1213")
+    void subqueryOfSetReadsARowThatChangedAfterItsPlainRead() {
+        cluster.executeScript(writer, "BEGIN; SELECT price FROM event");
+        cluster.executeStatement(other, "UPDATE event SET price = 20");
+
+        assertWriteError("SET @price = (SELECT price FROM event WHERE id = 1)", 0);
+        assertThat(cluster.executeStatement(writer, "SELECT @price").listKeys()).containsExactly("20");
+    }
+
+    @Test
     void childOfASecondParentPassesTheReaderOfTheFirst() {
         cluster.executeScript(other, "INSERT INTO event VALUES (2, 20); BEGIN");
         cluster.executeScript(writer, "BEGIN; INSERT INTO booking VALUES (1, 1)");

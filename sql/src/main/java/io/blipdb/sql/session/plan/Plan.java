@@ -152,10 +152,10 @@ public record Plan(
     }
 
     /**
-     * Returns whether the statement, as part of a procedure, has to read like a write. In InnoDB only a SELECT reads the snapshot,
+     * Returns whether the statement has to read like a write. In InnoDB only a SELECT reads the snapshot,
      * and any other expression reads the latest rows. The other levels certify all reads, or take a snapshot for each statement.
      */
-    public boolean needsCurrentReadsInProcedure(IsolationLevel level) {
+    public boolean needsCurrentReads(IsolationLevel level) {
         return level == IsolationLevel.REPEATABLE_READ
                 && usesTransaction()
                 && switch (syntax) {
@@ -163,6 +163,19 @@ public record Plan(
                     case SessionStatement.SetVariables _, SessionStatement.Do _ -> true;
                     default -> readsDataInArguments();
                 };
+    }
+
+    /** Returns whether the statement is a SELECT or a cursor of a stored program that neither writes nor locks. */
+    public boolean isPlainProgramSelect() {
+        return kind == ExecutableStatement.Kind.READ
+                && !hasLockingRead
+                && syntax instanceof Statement.ProgramQuery query
+                && query.setsFoundRows();
+    }
+
+    /** For a CALL, this covers only its arguments. The statements of the procedure count by themselves. */
+    public boolean mayWrite() {
+        return isCall() ? locksRowsInArguments() : changesData();
     }
 
     /** Returns null unless the statement is a locking read or a write that may use the parent table of a foreign key. */
