@@ -260,13 +260,13 @@ class CallRepetitionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DO 0, 0, 40, 1", "SELECT 1, 1213, 50, 0"})
+    @CsvSource({"DO 0, 0, 40, 1, NULL", "SELECT 1, 1213, 50, 0, yes"})
     void conflictOfACommitRepeatsTheTransactionOrFailsTheCall(
-            String output, int errorNumber, int balance, int ticketCount) {
+            String output, int errorNumber, int balance, int ticketCount, String isHandled) {
         caller.execute("""
                 CREATE PROCEDURE p() BEGIN
                   DECLARE old_balance INT;
-                  DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END;
+                  DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @handled = 'yes';
                   START TRANSACTION;
                   SELECT balance INTO old_balance FROM wallet;
                   UPDATE seat SET buyer = old_balance - 10 WHERE id = 2;
@@ -285,8 +285,8 @@ class CallRepetitionTest {
         pinning.complete(true);
 
         assertThat(TestConnection.getErrorNumber(call)).isEqualTo(errorNumber);
-        assertThat(caller.queryRow("SELECT buyer, (SELECT COUNT(*) FROM ticket) FROM seat WHERE id = 2"))
-                .isEqualTo(balance + "|" + ticketCount);
+        assertThat(caller.queryRow("SELECT buyer, (SELECT COUNT(*) FROM ticket), @handled FROM seat WHERE id = 2"))
+                .isEqualTo(balance + "|" + ticketCount + "|" + isHandled);
     }
 
     @ParameterizedTest

@@ -63,11 +63,12 @@ class ArchiveOutageTest {
                 var _ = original) {
             startAndBackUp();
             // The table of images can be empty when writes stop, and a statement that changes no row is not refused.
-            executeSql(node, "CREATE TABLE shop.seat (id INT PRIMARY KEY) AS SELECT 1 AS id");
+            executeSql(node, "CREATE TABLE shop.seat (id INT PRIMARY KEY) AS SELECT 1 AS id, 0 AS sold");
             assertRefused(() -> commitImages(node, SMALL_VOLUME_BYTES / 3));
             assertRefused(() -> executeSql(node, "DELETE FROM shop.seat"));
             assertRefused(() -> executeSql(node, "UPDATE shop.seat SET id = 2"));
-            assertThat(executeSql(node, "SELECT id FROM shop.seat")).containsExactly("1");
+            assertRefused(() -> executeSql(node, "UPDATE shop.seat SET sold = 1"));
+            assertThat(executeSql(node, "SELECT id FROM shop.seat WHERE sold = 0")).containsExactly("1");
 
             Files.createDirectory(archive);
             waitUntilWritable(node);
