@@ -21,3 +21,17 @@ So do `DROP` and `TRUNCATE`, which at first were refused too, although they are 
 
 That exemption was too narrow: on a full volume, dropping an index or an account and `read_only = ON` had worked without the log. Now only the users in `blipdb_audit_users` are refused.
 Preallocated space was rejected, because it ends too, and a node that starts without a free inode cannot create it. The cost is that a crash while the log is unwritable loses those records.
+
+## No change without a record
+
+That cost was a [security hole](bugs/audit-records-are-lost.md), so the exemption is gone and preallocated space is built after all. Both objections have an answer: when the space ends the change is refused, and a reserve is a file that exists already and is only renamed.
+Deleting a ballast file instead was rejected, since the program that fills the volume, or the blocks that ext4 keeps for root, can take what it frees.
+
+| Against floods of denied changes | Verdict |
+|---|---|
+| Record a change only when it is about to commit | Exact, but each kind of effect needs its own hook, a missed one is an unrecorded change, and the sync would be inside the catalog's transaction. Not built. |
+| Record each attempt in one file, and copy successes to another | The only record of a change that a crash interrupts could be displaced, and a flood would use up the reserve that `DROP` needs. Not built. |
+| Files for each account | Also stops permitted floods, but needs open files and reserves for each account. Not built. |
+| Three groups of files, by the level of the statement's privilege | Chosen. It is known before the execution, and a wrong estimate picks another file but never omits a record. |
+
+Two groups would not do: an application's account with `ALL` on its database could still displace every `GRANT` of root. The new names match `changes-*.jsonl`, so existing readers see all records.

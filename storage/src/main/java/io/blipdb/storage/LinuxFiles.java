@@ -16,6 +16,7 @@ public final class LinuxFiles {
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
     private static final int O_RDONLY = 0;
     private static final int O_WRONLY = 1;
+    private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int POSIX_FADV_DONTNEED = 4;
 
     // The layout of struct statvfs on 64-bit Linux, in 8-byte words.
@@ -30,6 +31,8 @@ public final class LinuxFiles {
                 new NativeFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final NativeFunction ALLOCATE =
                 new NativeFunction("posix_fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+        static final NativeFunction RESERVE =
+                new NativeFunction("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
         static final NativeFunction STATVFS = new NativeFunction("statvfs", JAVA_INT, ADDRESS, ADDRESS);
         static final NativeFunction CLOSE = new NativeFunction("close", JAVA_INT, JAVA_INT);
     }
@@ -47,6 +50,13 @@ public final class LinuxFiles {
     static void allocateBlocks(Path file, long sizeBytes) throws IOException {
         if (isSupported(file)) {
             callWithDescriptor(Functions.ALLOCATE, file, O_WRONLY, 0L, sizeBytes);
+        }
+    }
+
+    /** Like {@link #allocateBlocks}, but the size of {@code file} stays, so that appended bytes use the blocks. */
+    public static void reserveBlocks(Path file, long sizeBytes) throws IOException {
+        if (isSupported(file)) {
+            callWithDescriptor(Functions.RESERVE, file, O_WRONLY, FALLOC_FL_KEEP_SIZE, 0L, sizeBytes);
         }
     }
 

@@ -44,6 +44,7 @@ final class SourceApplier implements Runnable {
     /** These say nothing about the event. Every other error stops replication. */
     private static final Set<ErrorCode> TRANSIENT_ERRORS = Set.of(
             ErrorCode.UNKNOWN_COM_ERROR,
+            ErrorCode.ERROR_ON_WRITE,
             ErrorCode.LOCK_DEADLOCK,
             ErrorCode.LOCK_WAIT_TIMEOUT,
             ErrorCode.QUERY_INTERRUPTED);

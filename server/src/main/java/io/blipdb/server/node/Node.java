@@ -32,7 +32,6 @@ import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
 import io.blipdb.sql.account.SecretCipher;
-import io.blipdb.sql.audit.AuditCategory;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
 import io.netty.handler.ssl.SslContext;
@@ -215,8 +214,8 @@ public final class Node {
     private static SqlEngineOptions createEngineOptions(NodeConfig config, NodeResources resources) throws IOException {
         config.getCredentials().checkEncryptionKeyPermissions();
         Path auditDirectory = config.sql().auditDirectory();
-        long categoryBytes = config.sql().auditRetentionBytes() / AuditCategory.values().length;
-        // The default directory is created with its first file. Any other could be a volume that is not mounted.
+        long retentionBytes = config.sql().auditRetentionBytes();
+        // The default directory is created by the audit log. Any other could be a volume that is not mounted.
         checkArgument(
                 auditDirectory.equals(NodeConfig.getDefaultAuditDirectory(config.dataDirectory()))
                         || (Files.isDirectory(auditDirectory) && Files.isWritable(auditDirectory)),
@@ -230,7 +229,11 @@ public final class Node {
                 config.dataDirectory(),
                 new SecretCipher(config.getCredentials().readEncryptionKey()),
                 config.dataDirectory(),
-                category -> new RotatingFiles(auditDirectory, category.getFilePrefix(), categoryBytes));
+                category -> new RotatingFiles(
+                        auditDirectory,
+                        category.getFilePrefix(),
+                        category.computeBudgetBytes(retentionBytes),
+                        category.hasChanges()));
     }
 
     private static Function<ChannelService, MySqlServerOptions> loadServerOptions(

@@ -20,7 +20,7 @@ class RotatingFilesTest {
         Path otherFile = Files.writeString(directory.resolve("failed-logins-0000000000000001.jsonl"), "other");
         List<String> lines = new ArrayList<>();
         for (int restart = 0; restart < 3; restart++) {
-            try (var files = new RotatingFiles(directory, "logins", 800)) {
+            try (var files = new RotatingFiles(directory, "logins", 800, false)) {
                 for (int index = 0; index < 55; index++) {
                     lines.add("%09d".formatted(lines.size()));
                     files.appendLine((lines.getLast() + "\n").getBytes(US_ASCII));
@@ -59,8 +59,23 @@ class RotatingFilesTest {
         assertThat(writeFile(directory)).hasContent("line");
     }
 
+    @Test
+    void lineThatNeedsNoReserveUsesNoneAndASyncReplacesADeletedOne(@TempDir Path directory) throws IOException {
+        try (var files = new RotatingFiles(directory, "changes", 800, true)) {
+            files.reserveSpace();
+            List<Path> reserves = Directories.listEntries(directory);
+            Files.delete(reserves.getFirst());
+
+            files.appendLine("line\n".getBytes(US_ASCII));
+            assertThat(Directories.listEntries(directory)).hasSameSizeAs(reserves);
+            files.syncLines();
+
+            assertThat(reserves).allSatisfy(reserve -> assertThat(reserve).isEmptyFile());
+        }
+    }
+
     private static Path writeFile(Path directory) throws IOException {
-        try (var files = new RotatingFiles(directory, "logins", 800)) {
+        try (var files = new RotatingFiles(directory, "logins", 800, false)) {
             files.appendLine("line\n".getBytes(US_ASCII));
         }
         return Collections.max(Directories.listEntries(directory));

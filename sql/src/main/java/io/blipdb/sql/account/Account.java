@@ -130,6 +130,13 @@ public record Account(
                 || required.alternatives().stream().anyMatch(privilege -> hasPrivilege(privilege, required.scope()));
     }
 
+    /** Returns whether the account holds {@code privilege} on {@code database} or on any object in it. */
+    public boolean hasPrivilegeWithin(Privilege privilege, String database) {
+        return grants.stream()
+                .anyMatch(grant ->
+                        grant.privileges().contains(privilege) && grant.scope().matchesDatabase(database));
+    }
+
     /** Returns whether the account holds a privilege on {@code database} or on a table in it. */
     public boolean canAccessDatabase(String database) {
         return grants.stream()

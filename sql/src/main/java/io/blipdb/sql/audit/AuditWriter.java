@@ -45,6 +45,7 @@ final class AuditWriter implements AutoCloseable {
     AuditWriter(LineSink sink, LongFunction<byte[]> gapEncoder) {
         this.sink = sink;
         this.gapEncoder = gapEncoder;
+        executor.execute(sink::reserveSpace);
     }
 
     /** {@code completion} completes once the line is synced. It fails if that is not possible at present. */
@@ -132,7 +133,10 @@ final class AuditWriter implements AutoCloseable {
     private void handleFailure(List<Entry> batch, int writtenCount, Exception failure) {
         if (!isFailing) {
             isFailing = true;
-            LOG.error("Cannot write the audit log {}, so audited statements fail: {}", sink, failure.toString());
+            LOG.error(
+                    "Cannot write the audit log {}, so statements that need a record fail: {}",
+                    sink,
+                    failure.toString());
         }
         SqlException error = createError("see the node's log");
         batch.stream()

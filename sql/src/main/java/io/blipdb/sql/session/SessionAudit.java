@@ -7,6 +7,7 @@ import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.audit.AuditCategory;
 import io.blipdb.sql.audit.AuditLog;
 import io.blipdb.sql.audit.AuditedUsers;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.ParserOptions;
@@ -100,8 +101,12 @@ final class SessionAudit {
             return null;
         }
         OpenStatement open = step == null ? clientStatement : procedureStatement;
-        if (open == null || open.startNanos() != request.getStartNanos()) {
-            open = openStatement(log, request, isChange ? AuditCategory.CHANGES : AuditCategory.STATEMENTS);
+        AuditCategory category = isChange ? chooseChangeCategory(plan) : AuditCategory.STATEMENTS;
+        // The read barrier may have brought the privilege for a change that was recorded as unprivileged.
+        if (open == null
+                || open.startNanos() != request.getStartNanos()
+                || (open.category() == AuditCategory.CHANGES_UNPRIVILEGED && category != open.category())) {
+            open = openStatement(log, request, category);
         }
         return open.durability();
     }
@@ -152,6 +157,16 @@ final class SessionAudit {
         }
     }
 
+    private AuditCategory chooseChangeCategory(Plan plan) {
+        // Planning has loaded a catalog.
+        Catalog catalog = requireNonNull(session.getEngine().getLocalCatalog().findLastLoaded());
+        return new ChangeCategories(
+                        session.getAccount(catalog),
+                        catalog.getAccounts(),
+                        session.getState().getDatabase())
+                .chooseCategory(plan);
+    }
+
     private OpenStatement openStatement(AuditLog auditLog, StatementRequest request, AuditCategory category) {
         boolean isFromClient = request.findCallStep() == null;
         recordUnknownResult(isFromClient);
@@ -161,7 +176,7 @@ final class SessionAudit {
             auditLog.appendRecord(category, record);
         } else {
             durability = auditLog.appendDurably(category, record);
-            if (runsDespiteWriteError(request)) {
+            if (!category.hasChanges() && runsDespiteWriteError(request)) {
                 durability = durability.handle((_, _) -> true);
             }
         }
@@ -171,16 +186,14 @@ final class SessionAudit {
     }
 
     /**
-     * A full disk must not stop the changes of a user who is not audited. A client takes an error of COMMIT for the end of its
-     * transaction, and an operator has to be able to free the disk.
+     * Applies to a {@code request} that is no change. A client takes an error of COMMIT for the end of its transaction, whose
+     * statements have their records, and a temporary table may be what fills the disk.
      */
-    private boolean runsDespiteWriteError(StatementRequest request) {
-        return !isUserAudited()
-                || switch (request.getPlan().syntax()) {
-                    case SchemaStatement.DropTable _, SchemaStatement.DropDatabase _, SchemaStatement.TruncateTable _ ->
-                        true;
-                    default -> request.onlyEndsTransaction();
-                };
+    private static boolean runsDespiteWriteError(StatementRequest request) {
+        return switch (request.getPlan().syntax()) {
+            case SchemaStatement.DropTable _, SchemaStatement.TruncateTable _ -> true;
+            default -> request.onlyEndsTransaction();
+        };
     }
 
     private void setOpenStatement(boolean isFromClient, @Nullable OpenStatement open) {

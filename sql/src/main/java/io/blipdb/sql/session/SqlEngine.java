@@ -1,6 +1,7 @@
 package io.blipdb.sql.session;
 
 import com.google.common.annotations.VisibleForTesting;
+import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.PlatformThreads;
 import io.blipdb.replication.TransactionManager;
@@ -242,10 +243,11 @@ public final class SqlEngine implements AutoCloseable {
         return workers.hasRunningTask();
     }
 
-    /** Executes {@link CatalogService#resetRootAccount}. An operator may need it to repair the audit log, so it does not wait for that. */
+    /** Executes {@link CatalogService#resetRootAccount} once its audit record is synced. */
     public void resetRootAccount(String password) {
         if (auditLog != null) {
-            auditLog.appendRecord(AuditCategory.CHANGES, auditLog.createRecord("reset_root_password"));
+            BlockingTransactions.awaitCompletion(
+                    auditLog.appendDurably(AuditCategory.CHANGES, auditLog.createRecord("reset_root_password")));
         }
         catalogService.resetRootAccount(password);
     }

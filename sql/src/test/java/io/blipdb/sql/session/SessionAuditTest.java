@@ -2,9 +2,11 @@ package io.blipdb.sql.session;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.blipdb.sql.audit.AuditCategory;
 import io.blipdb.sql.audit.LineSink;
 import io.blipdb.sql.binlog.DumpRequest;
 import io.blipdb.sql.binlog.DumpTarget;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -201,39 +204,137 @@ class SessionAuditTest {
 
     @Test
     void unwritableLogRefusesOnlyAuditedStatementsAndLosesNoRecord() throws IOException {
-        clerk.execute("BEGIN; DELETE FROM seat WHERE id = 2");
+        clerk.execute("CREATE TEMPORARY TABLE draft (id INT); BEGIN; DELETE FROM seat WHERE id = 2");
         Files.move(directory, directory.resolveSibling("saved"));
 
         assertThat(clerk.getErrorNumber("DELETE FROM seat")).isEqualTo(1026);
         assertThat(clerk.getErrorNumber("COMMIT")).isZero();
         assertThat(clerk.getErrorNumber("RENAME TABLE seat TO sale")).isEqualTo(1026);
+        assertThat(clerk.getErrorNumber("DROP TABLE seat")).isEqualTo(1026);
         assertThat(database.connect().query("SELECT id FROM seat")).containsExactly("1");
-        assertThat(clerk.getErrorNumber("DROP TABLE seat")).isZero();
+        assertThat(clerk.getErrorNumber("DROP TABLE draft")).isZero();
 
         Files.createDirectory(directory);
-        while (clerk.getErrorNumber("DO 1") != 0 || root.getErrorNumber("FLUSH PRIVILEGES") != 0) {
+        while (clerk.getErrorNumber("DO 1") != 0 || clerk.getErrorNumber("TRUNCATE seat") != 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
-        assertThat(readStatements("statements")).contains("DELETE FROM seat -> error 1026", "COMMIT -> ok 0");
-        assertThat(readStatements("changes")).contains("DROP TABLE seat -> ok 0");
+        assertThat(readStatements("statements"))
+                .contains("DELETE FROM seat -> error 1026", "COMMIT -> ok 0", "DROP TABLE draft -> ok 0");
+        assertThat(readStatements("changes")).contains("DROP TABLE seat -> error 1026");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "ALTER TABLE seat DROP COLUMN sold",
+                "TRUNCATE seat",
+                "DROP TABLE seat",
+                "DROP DATABASE test",
                 "DROP USER clerk",
                 "REVOKE ALL ON test.* FROM clerk",
                 "SET GLOBAL read_only = ON"
             })
-    void unwritableLogPostponesTheRecordOfAChangeByAnUnauditedUser(String sql) throws IOException {
+    void unwritableLogRefusesAChangeByAnUnauditedUser(String sql) throws IOException {
         Files.move(directory, directory.resolveSibling("saved"));
 
-        assertThat(root.getErrorNumber(sql)).isZero();
+        assertThat(root.getErrorNumber(sql)).isEqualTo(1026);
 
         Files.createDirectory(directory);
-        root.execute("FLUSH PRIVILEGES");
-        assertThat(readStatements("changes")).contains(sql + " -> ok 0");
+        clerk.execute("UPDATE seat SET sold = 1");
+        assertThat(clerk.query("SELECT sold FROM seat")).containsExactly("1", "1");
+        root.execute(sql);
+        assertThat(readStatements("changes"))
+                .contains(sql + " -> error 1026")
+                .last()
+                .asString()
+                .startsWith(sql + " -> ok");
+    }
+
+    @Test
+    void unwritableLogRefusesAResetOfRoot() throws IOException {
+        String expectedDefinition = root.queryRow("SHOW CREATE USER root");
+        Files.move(directory, directory.resolveSibling("saved"));
+
+        assertThatThrownBy(() -> database.getEngine().resetRootAccount("hidden"))
+                .hasMessageContaining("Error writing the audit log");
+
+        assertThat(root.queryRow("SHOW CREATE USER root")).isEqualTo(expectedDefinition);
+    }
+
+    /** {@code owner} has {@code privileges}, with which {@code sql} succeeds. {@code clerk} has all privileges elsewhere. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            CREATE ON archive.* | CREATE DATABASE archive | changes-scoped
+            ALTER ON shop.* | ALTER DATABASE shop COLLATE utf8mb4_bin | changes-scoped
+            DROP ON `sh%`.* | DROP DATABASE shop | changes-scoped
+            DROP ON *.* | DROP DATABASE shop | changes
+            CREATE ON shop.* | CREATE TABLE shop.refund (id INT) | changes-scoped
+            CREATE, SELECT ON shop.* | CREATE TABLE shop.refund LIKE shop.sale | changes-scoped
+            CREATE ON shop.* | CREATE SEQUENCE shop.number | changes-scoped
+            CREATE VIEW ON shop.* | CREATE VIEW shop.two AS SELECT 2 | changes-scoped
+            ALTER ON shop.sale | ALTER TABLE shop.sale ADD note INT | changes-scoped
+            INDEX ON shop.sale | CREATE INDEX by_id ON shop.sale (id) | changes-scoped
+            ALL ON shop.* | RENAME TABLE shop.sale TO shop.refund | changes-scoped
+            DROP ON shop.sale | TRUNCATE shop.sale | changes-scoped
+            DROP ON shop.sale | DROP TABLE shop.sale | changes-scoped
+            DROP ON shop.* | DROP VIEW IF EXISTS shop.two | changes-scoped
+            CREATE ROUTINE ON shop.* | CREATE PROCEDURE shop.sell() DO 1 | changes-scoped
+            ALTER ROUTINE ON PROCEDURE shop.report | DROP PROCEDURE shop.report | changes-scoped
+            TRIGGER ON shop.sale | CREATE TRIGGER shop.count AFTER INSERT ON sale FOR EACH ROW DO 1 | changes-scoped
+            SELECT, GRANT OPTION ON shop.* | GRANT SELECT ON shop.* TO clerk | changes-scoped
+            SELECT, GRANT OPTION ON *.* | GRANT SELECT ON shop.* TO clerk | changes
+            USAGE ON *.* | GRANT reader TO clerk | changes-scoped
+            CREATE USER ON *.* | DROP USER reader | changes
+            CREATE USER ON *.* | SET PASSWORD FOR reader = 'hidden' | changes
+            SUPER ON *.* | SET GLOBAL read_only = ON | changes
+            SUPER ON *.* | SET GLOBAL TRANSACTION ISOLATION LEVEL READ COMMITTED | changes
+            SUPER ON *.* | RESET PERSIST | changes
+            RELOAD ON *.* | FLUSH PRIVILEGES | changes
+            """)
+    void deniedChangeSharesNoFileWithThePermittedOne(String privileges, String sql, String expectedPrefix)
+            throws IOException {
+        root.execute("""
+                CREATE DATABASE shop; CREATE TABLE shop.sale (id INT); CREATE DEFINER = owner PROCEDURE shop.report() DO 1;
+                CREATE ROLE reader; CREATE USER owner; GRANT reader TO owner WITH ADMIN OPTION; GRANT %s TO owner""".formatted(privileges));
+        TestConnection owner = database.connect("owner", "", null);
+
+        assertThat(clerk.getErrorNumber(sql)).isIn(1044, 1142, 1227, 1370);
+        owner.execute(sql);
+
+        owner.runSession(_ -> {});
+        assertThat(readStatements(expectedPrefix + "-1")).last().asString().contains(" -> ok ");
+        assertThat(readRecords(expectedPrefix + "-1"))
+                .map(record -> record.path("user").asString(""))
+                .contains("owner")
+                .doesNotContain("clerk");
+        assertThat(readStatements("changes-unprivileged"))
+                .singleElement()
+                .asString()
+                .contains(" -> error ");
+    }
+
+    @Test
+    void changeOfOwnPasswordUsesNoRetentionOfPrivilegedChanges() throws IOException {
+        clerk.execute("SET PASSWORD = 'hidden'");
+
+        assertThat(readStatements("changes-unprivileged")).containsExactly("SET PASSWORD = ? -> ok 0");
+    }
+
+    @Test
+    void changeInAProcedureCountsWithThePrivilegesOfItsDefiner() throws IOException {
+        root.execute("CREATE PROCEDURE build() CREATE DATABASE shop");
+
+        clerk.execute("CALL build()");
+
+        assertThat(readStatements("changes-1")).endsWith("CREATE DATABASE shop -> ok 1");
+    }
+
+    @Test
+    void budgetsOfAllCategoriesAddUpToTheRetention() {
+        assertThat(Stream.of(AuditCategory.values())
+                        .mapToLong(category -> category.computeBudgetBytes(1 << 30))
+                        .sum())
+                .isEqualTo(1 << 30);
     }
 
     /** Returns each statement's text and outcome. */

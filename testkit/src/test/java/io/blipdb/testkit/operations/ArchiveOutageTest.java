@@ -68,7 +68,8 @@ class ArchiveOutageTest {
             assertRefused(() -> executeSql(node, "DELETE FROM shop.seat"));
             assertRefused(() -> executeSql(node, "UPDATE shop.seat SET id = 2"));
             assertRefused(() -> executeSql(node, "UPDATE shop.seat SET sold = 1"));
-            assertThat(executeSql(node, "SELECT id FROM shop.seat WHERE sold = 0")).containsExactly("1");
+            assertThat(executeSql(node, "SELECT id FROM shop.seat WHERE sold = 0"))
+                    .containsExactly("1");
 
             Files.createDirectory(archive);
             waitUntilWritable(node);

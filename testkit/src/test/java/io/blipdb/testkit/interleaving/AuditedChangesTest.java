@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.audit.AuditCategory;
 import io.blipdb.sql.audit.LineSink;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,11 +18,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs in which the audit log loses the record of a change. */
+/** The audit log keeps the record of each change. */
 @Timeout(300)
-class AuditKnownIssuesTest {
+class AuditedChangesTest {
     private static final int ERROR_ON_WRITE = 1026;
     private static final int TABLE_ACCESS_DENIED = 1142;
+    private static final int LAGGING_NODE_ID = 2;
 
     private final List<String> changeRecords = new CopyOnWriteArrayList<>();
     private volatile boolean isDiskFailing;
@@ -43,7 +43,6 @@ class AuditKnownIssuesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"GRANT ALL ON shop.* TO clerk", "CREATE TABLE shop.sale (id INT)"})
-    @ExpectedFailure(issue = "audit_records_are_lost", message = "the error of the unrecorded change.*but was: 0")
     void changeFailsIfItsRecordCannotBeWritten(String sql) {
         isDiskFailing = true;
 
@@ -54,7 +53,6 @@ class AuditKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "audit_records_are_lost", message = "the records of changes.*DROP TABLE shop.seat")
     void deniedStatementUsesNoRetentionOfChanges() {
         String sql = "DROP TABLE shop.seat";
 
@@ -63,6 +61,24 @@ class AuditKnownIssuesTest {
         assertThat(tryStatement(administrator, "CREATE DATABASE archive")).isZero();
 
         assertThat(changeRecords).as("the records of changes").noneMatch(line -> line.contains(sql));
+    }
+
+    @Test
+    void changeIsRecordedWithThePrivilegeThatItsReadBarrierBrings() {
+        String sql = "DROP TABLE shop.seat";
+        SimulatedConnection clerk = cluster.openConnection(LAGGING_NODE_ID, "clerk");
+        assertThat(tryStatement(clerk, "SHOW DATABASES")).isZero();
+        Runnable resume = cluster.stallApply(LAGGING_NODE_ID);
+        CompletableFuture<Response> grant =
+                cluster.submitUntilCatalogChanges(administrator, 0, "GRANT DROP ON *.* TO clerk");
+        CompletableFuture<Response> response = cluster.startStatement(clerk, sql);
+
+        resume.run();
+
+        assertThat(cluster.waitInRealTime(() -> response.isDone() && grant.isDone()))
+                .isTrue();
+        assertThat(response.join().errorNumber()).isZero();
+        assertThat(changeRecords).anyMatch(line -> line.contains(sql));
     }
 
     /** The audit log has its own threads, so virtual time must not run ahead of them. */
