@@ -10,4 +10,4 @@
 
 **Cost.** `LoggedStatement` has one more field under cluster version 6. A record without it keeps its former bytes, since all nodes must write the same log.
 
-**Open.** Both servers store a view's `CAST(x AS CHAR)` with its character set alone. An explicit `COLLATE` would override a compared column's collation, and MariaDB 10.11 gave 1267 for a view with one inside the cast (`replica_view_loses_collation_of_cast`).
+Views needed more: see [their casts](replica-view-loses-collation-of-cast.md) and [their literals](logged-view-rejects-filter-on-mariadb.md).

@@ -66,7 +66,7 @@ public final class ExpressionBinder {
     public Expression bind(ExpressionNode node) {
         PlanningMemory.countStep();
         Expression special = scope.bindSpecial(node);
-        return special != null ? special : bindNode(node);
+        return context.finishBinding(node, special != null ? special : bindNode(node));
     }
 
     /** Binds the elements of a row constructor, or any other {@code node} as a row of one element. */

@@ -13,12 +13,13 @@ public enum Dialect {
     /** MariaDB's closest collation to {@code utf8mb4_0900_ai_ci}, which like that one does not ignore trailing spaces. */
     public static final String MARIADB_NO_PAD_COLLATION = "utf8mb4_uca1400_nopad_ai_ci";
 
-    /** The ids of {@code utf8mb4_uca1400_nopad_*} and {@code utf8mb4_nopad_bin}. */
-    private static final ImmutableMap<Collation, Integer> MARIADB_IDS = ImmutableMap.of(
-            Collation.UTF8MB4_0900_AI_CI, 2308,
-            Collation.UTF8MB4_0900_AS_CI, 2310,
-            Collation.UTF8MB4_0900_AS_CS, 2311,
-            Collation.UTF8MB4_0900_BIN, 1070);
+    private record ReplicaCollation(int id, String name) {}
+
+    private static final ImmutableMap<Collation, ReplicaCollation> MARIADB_COLLATIONS = ImmutableMap.of(
+            Collation.UTF8MB4_0900_AI_CI, new ReplicaCollation(2308, MARIADB_NO_PAD_COLLATION),
+            Collation.UTF8MB4_0900_AS_CI, new ReplicaCollation(2310, "utf8mb4_uca1400_nopad_as_ci"),
+            Collation.UTF8MB4_0900_AS_CS, new ReplicaCollation(2311, "utf8mb4_uca1400_nopad_as_cs"),
+            Collation.UTF8MB4_0900_BIN, new ReplicaCollation(1070, "utf8mb4_nopad_bin"));
 
     public static Dialect fromVariables(Map<String, String> globalVariables) {
         return valueOf(globalVariables.getOrDefault("binlog_dialect", MYSQL.name()));
@@ -26,7 +27,23 @@ public enum Dialect {
 
     /** Returns the id of the replica's equivalent of {@code collation}. */
     public int getCollationId(Collation collation) {
-        return this == MARIADB ? MARIADB_IDS.getOrDefault(collation, collation.getId()) : collation.getId();
+        return getEquivalent(collation).id();
+    }
+
+    /** Returns the name of the replica's equivalent of {@code collation}. */
+    public String getCollationName(Collation collation) {
+        return getEquivalent(collation).name();
+    }
+
+    private ReplicaCollation getEquivalent(Collation collation) {
+        ReplicaCollation equivalent = this == MARIADB ? MARIADB_COLLATIONS.get(collation) : null;
+        return equivalent != null ? equivalent : new ReplicaCollation(collation.getId(), collation.getName());
+    }
+
+    /** Returns whether a cast in a view still has {@code collation} once the replica has stored it with its character set alone. */
+    public boolean keepsCastCollation(Collation collation) {
+        return collation == substituteCollation(collation.getCharacterSet().getDefaultCollation())
+                || (this == MARIADB && collation == collation.getCharacterSet().getBinaryCollation());
     }
 
     public boolean hasEquivalent(Collation collation) {

@@ -2,6 +2,7 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccountName;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.catalog.Catalog;
@@ -26,6 +27,7 @@ final class CreateViewStatement {
     private final SchemaStatement.CreateView statement;
     private final String queryText;
     private final Collation collation;
+    private final TransactionManager manager;
     private final List<String> queryColumnNames;
     private final List<String> defaultColumnNames;
 
@@ -41,6 +43,7 @@ final class CreateViewStatement {
     private CreateViewStatement(SchemaStatement.CreateView statement, PlanningContext planning, boolean isFromMariaDb) {
         this.statement = statement;
         this.collation = planning.getConnectionCollation();
+        this.manager = planning.getTransactionManager();
         var describer = new ViewDescriber(planning) {
             @Override
             public Collation getConnectionCollation() {
@@ -79,8 +82,11 @@ final class CreateViewStatement {
                 editor.checkAvailableName(name);
             }
             editor.putView(view);
-            context.logView(editor, () -> CreateStatementText.formatViewReplacement(view));
             Catalog catalog = editor.getOriginalCatalog();
+            context.logView(
+                    editor,
+                    () -> CreateStatementText.formatViewReplacement(
+                            view.withQueryText(LoggedViewQuery.formatQuery(view, catalog, manager))));
             return () -> ProgramStatements.noteMissingDefiner(view.definer(), catalog, context);
         });
         addNotes.run();

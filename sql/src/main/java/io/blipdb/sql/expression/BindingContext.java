@@ -1,6 +1,7 @@
 package io.blipdb.sql.expression;
 
 import io.blipdb.sql.account.AccountName;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
 import io.blipdb.sql.type.Collation;
@@ -32,6 +33,11 @@ public interface BindingContext {
     default @Nullable Expression bindStoredFunction(
             TableName name, List<Expression> arguments, @Nullable AccountName definer) {
         return null;
+    }
+
+    /** Follows the binding of each {@code node}, and returns the expression that stands for it. */
+    default Expression finishBinding(ExpressionNode node, Expression bound) {
+        return bound;
     }
 
     /** Returns the database of the routines whose names have none. */

@@ -98,7 +98,8 @@ final class ArithmeticParser {
     }
 
     private static ExpressionNode parseCollations(TokenCursor tokens) {
-        ExpressionNode operand = OperandParser.parseOperand(tokens);
+        int start = tokens.peek().start();
+        ExpressionNode operand = tokens.recordOperand(OperandParser.parseOperand(tokens), start);
         while (tokens.accept("COLLATE")) {
             operand = new Collate(operand, NameParser.parseEncodingName(tokens));
             tokens.extendChain();

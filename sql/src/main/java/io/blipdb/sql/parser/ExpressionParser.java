@@ -30,7 +30,8 @@ final class ExpressionParser {
     static ExpressionNode parseExpression(TokenCursor tokens) {
         // A bulk INSERT consists of lone literals, which need not descend through every precedence level.
         if (tokens.peek().literal() != null && (tokens.isAt(1, ",") || tokens.isAt(1, ")"))) {
-            return requireNonNull(LiteralParser.parseOptionalLiteral(tokens));
+            int start = tokens.peek().start();
+            return tokens.recordOperand(requireNonNull(LiteralParser.parseOptionalLiteral(tokens)), start);
         }
         return parseLogical(tokens, LogicalOperator.OR);
     }

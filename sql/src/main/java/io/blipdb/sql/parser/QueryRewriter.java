@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Ascii;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
@@ -12,6 +13,7 @@ import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
+import io.blipdb.sql.type.CharacterSet;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces wildcards, names and natural joins in the text of a stored query. Nodes are those of {@link #getQuery()}. */
 public final class QueryRewriter {
@@ -29,6 +32,7 @@ public final class QueryRewriter {
             new TreeMap<>(Comparator.comparingInt(TokenCursor.TextRange::start)
                     .thenComparingInt(TokenCursor.TextRange::end)
                     .reversed());
+    private final IdentityHashMap<ExpressionNode, TokenCursor.TextRange> operandRanges = new IdentityHashMap<>();
     private int lastNameNumber;
 
     public QueryRewriter(String text) {
@@ -36,6 +40,12 @@ public final class QueryRewriter {
         TokenCursor tokens = SqlParser.openStoredText(text);
         ranges = tokens.trackRanges();
         query = StoredDefinitions.readDefinition(() -> QueryParser.parseQuery(tokens));
+        // The innermost range of a parenthesized operand ends with a token of its own.
+        streamNodes(TokenCursor.Operand.class)
+                .forEach(operand -> operandRanges.merge(
+                        operand.node(),
+                        getRange(operand),
+                        (left, right) -> left.start() > right.start() ? left : right));
     }
 
     public Query getQuery() {
@@ -95,6 +105,25 @@ public final class QueryRewriter {
         if (range != null) {
             replaceRange(range, qualifiedName);
         }
+    }
+
+    /** Returns false for a node of another text, and for one with an infix operator. */
+    public boolean canAddCollation(ExpressionNode operand) {
+        return operandRanges.containsKey(operand) && !(operand instanceof ExpressionNode.DateArithmetic);
+    }
+
+    /** Adds a COLLATE clause to {@code operand}, after a conversion to {@code characterSet} unless that is null. */
+    public void addCollation(ExpressionNode operand, @Nullable CharacterSet characterSet, String collationName) {
+        TokenCursor.TextRange range = requireNonNull(operandRanges.get(operand));
+        if (characterSet != null) {
+            insertText(range.start(), " CONVERT(");
+        }
+        // An alias may be inserted at the end offset.
+        replaceRange(
+                new TokenCursor.TextRange(range.end() - 1, range.end()),
+                text.charAt(range.end() - 1)
+                        + (characterSet == null ? "" : " USING " + characterSet.getName() + ")")
+                        + " COLLATE " + collationName + " ");
     }
 
     /** Each enclosing select item keeps its label as an alias, unless MySQL would refuse it. */
@@ -163,7 +192,8 @@ public final class QueryRewriter {
         }
     }
 
-    private <T> Stream<T> streamNodes(Class<T> type) {
+    /** Returns the nodes of {@code type} whose ranges the parser records, in no order. */
+    public <T> Stream<T> streamNodes(Class<T> type) {
         return ranges.keySet().stream().filter(type::isInstance).map(type::cast);
     }
 

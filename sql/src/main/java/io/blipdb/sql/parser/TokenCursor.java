@@ -5,6 +5,7 @@ import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.error.StepCounter;
 import io.blipdb.sql.parser.tree.AssignmentTarget;
+import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.Parameter;
 import io.blipdb.sql.parser.tree.ObjectReferences;
 import java.util.ArrayList;
@@ -36,6 +37,9 @@ final class TokenCursor {
     private @Nullable ObjectReferences references;
 
     record TextRange(int start, int end) {}
+
+    /** Stands for the text of {@code node} with its parentheses. */
+    record Operand(ExpressionNode node) {}
 
     TokenCursor(TokenReader reader) {
         this.reader = reader;
@@ -293,6 +297,14 @@ final class TokenCursor {
     <T> T parseTracked(Function<TokenCursor, T> rule) {
         int start = peek().start();
         return recordRange(rule.apply(this), start);
+    }
+
+    /** Like {@link #recordRange}, for the whole text of an operand, which a COLLATE clause can follow. */
+    ExpressionNode recordOperand(ExpressionNode node, int start) {
+        if (nodeRanges != null) {
+            nodeRanges.put(new Operand(node), new TextRange(start, previousEnd));
+        }
+        return node;
     }
 
     /** Records that {@code node} extends from the offset {@code start} to the last consumed token, and returns it. */

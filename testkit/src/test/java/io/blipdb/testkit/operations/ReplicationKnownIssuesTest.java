@@ -219,7 +219,6 @@ class ReplicationKnownIssuesTest {
 
     @ParameterizedTest
     @EnumSource
-    @ExpectedFailure(issue = "replica_view_loses_collation_of_cast", message = "the replica's rows")
     void castInAViewKeepsItsCollationOnTheReplica(Product product) throws Exception {
         assertReplicaApplies(product, """
                 SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
@@ -227,7 +226,6 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "logged_view_rejects_filter_on_mariadb", message = "Illegal mix of collations")
     void computedTextOfAViewIsFilteredOnAMariaDbReplica() {
         assertThatCode(() ->
                         assertReplicaApplies(Product.MARIADB, """
@@ -236,6 +234,15 @@ class ReplicationKnownIssuesTest {
                         INSERT INTO seat VALUES (1, 7), (2, NULL);
                         CREATE SQL SECURITY INVOKER VIEW sale AS SELECT id, IF(buyer_id IS NULL, 'free', 'sold') AS state FROM seat""", "SELECT id FROM shop.sale WHERE state = 'sold'"))
                 .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @ExpectedFailure(issue = "cast_of_replica_view_overrides_collation", message = "the replica's rows")
+    void castInAViewYieldsToABinaryOperandOnTheReplica(Product product) throws Exception {
+        assertReplicaApplies(product, """
+                SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
+                CREATE SQL SECURITY INVOKER VIEW label AS SELECT CAST('a' AS CHAR) AS name""", "SELECT name = BINARY 'A' FROM shop.label");
     }
 
     private void assertReplicaApplies(String script) throws Exception {
