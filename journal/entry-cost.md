@@ -39,6 +39,24 @@ Another 40,000 ran with all thresholds at their minimum. An earlier run found on
 | Heap of 150,000 range locks, MiB | 27 | 44 |
 | Building the index of 150,000 key locks | | 0.25 s |
 
+## Many cycles of one request
+
+Two repairs that kept the decisions each left another shape quadratic, since breaking a cycle invalidates any part of the search. Version 6 therefore defines the decisions by sets, which a traversal in any order computes.
+
+| Option | Result |
+|---|---|
+| Continue a depth-first search after each cycle | Not built. The part behind the broken edge has to be visited again, as in a blocking flow without dynamic trees. |
+| Fail the request after a number of cycles | Not built. It would be the victim of cycles that reordering removes. |
+| Only the bulk search | It passes the model tests. But it visits all dependents of the request several times, where the search for the usual single cycle ends early. |
+| Eight cycles singly, then the bulk search | Chosen. Ordinary deadlocks keep their decisions and their cost. |
+
+Victims come first, and only from cycles that passing cannot remove. Moving the waiters of yielding victims then adds cycles that miss the request, so the passing handles several roots.
+With several roots, a request between two of them can pass its queue without being in a cycle. That costs only fairness.
+
+The first version still grew by 41 to 128 in 11 of 300 random graphs. In ten, a search that started again after each match tested the same rejected entries again: ranges that contain a counter which their transaction has incremented.
+The searches for single cycles had that mistake too. Such a search now remembers the subtrees without a match, and equal locks are searched once. In the other, only the small graph's request failed at an early cycle, so the test takes three small graphs.
+At 600 transactions the worst graph takes 35 million steps, against more than 600 million with single cycles.
+
 ## What remains more than logarithmic
 
 Each of these is linear for one command, and so quadratic only over many.
@@ -47,3 +65,4 @@ Each of these is linear for one command, and so quadratic only over many.
 - A wait for an escrow visits the queued reservations of its counter.
 - A search by queue position can visit all ranges that contain a common key.
 - A wait costs as much as the shorter of its two searches for a cycle, and both can be long.
+- The check of a range that contains a counter which its transaction has incremented visits that counter's holders. One command can wake many such ranges: with 2,200 transactions it took 0.8 s, and their queueing 6 s.

@@ -24,18 +24,11 @@ final class CycleDetector {
         // blocked,
         // so that happens once.
         if (dependents != null
-                && (waitsBehindAny(request, dependents.getVisited()) || findsCycle(request, dependents))) {
+                && (request.waitsBehindAny(dependents.getVisited()) || findsCycle(request, dependents))) {
             return true;
         }
         dependents = new DependentSearch(rules.queues(), request.holder);
         return findsCycle(request, dependents);
-    }
-
-    private static boolean waitsBehindAny(QueuedRequest request, LockIndex others) {
-        return !request.passesWaiters
-                && request.awaitedLocks.stream()
-                        .anyMatch(lock ->
-                                others.hasMatch(LockSearch.ofConflicts(lock).endBefore(request)));
     }
 
     private boolean findsCycle(QueuedRequest request, DependentSearch unconditionalSearch) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class DependentSearch {
     private final WaitQueues queues;
     private final LockHolder target;
+    private final WaiterSearches waiterSearches;
     private final Deque<LockHolder> pendingBlockers = new ArrayDeque<>();
     private final Deque<LockSearch> pendingSearches = new ArrayDeque<>();
 
@@ -27,6 +28,7 @@ final class DependentSearch {
     DependentSearch(WaitQueues queues, LockHolder target) {
         this.queues = queues;
         this.target = target;
+        this.waiterSearches = new WaiterSearches(queues);
         QueuedRequest request = target.queuedRequest;
         this.unvisited = request == null ? queues.getIndex() : queues.getIndex().withoutRequest(request);
     }
@@ -50,7 +52,7 @@ final class DependentSearch {
     /** Returns a search of the remaining requests, which wait only for the target's current request. This one must be finished. */
     DependentSearch createConditionalSearch() {
         var search = new DependentSearch(this);
-        conditionalLocks.forEach(lock -> search.pendingSearches.add(LockSearch.ofWaiters(target, lock)));
+        conditionalLocks.forEach(lock -> search.pendingSearches.add(LockSearch.ofWaiters(target, lock).cacheMismatches()));
         search.addSuccessorSearches(target);
         return search;
     }
@@ -58,6 +60,7 @@ final class DependentSearch {
     private DependentSearch(DependentSearch finished) {
         this.queues = finished.queues;
         this.target = finished.target;
+        this.waiterSearches = new WaiterSearches(queues);
         this.unvisited = finished.unvisited;
         this.targetLockIndex = finished.targetLockIndex;
     }
@@ -88,7 +91,7 @@ final class DependentSearch {
             addSuccessorSearches(pendingBlockers.remove());
             blockerLockIndex = 0;
         } else if (queues.mayHaveRequest(blocker, blockerLockIndex++)) {
-            pendingSearches.add(LockSearch.ofWaiters(blocker, blocker.getLock(blockerLockIndex - 1)));
+            pendingSearches.add(waiterSearches.createSearch(blocker, blocker.getLock(blockerLockIndex - 1)));
         }
         return null;
     }
@@ -114,7 +117,7 @@ final class DependentSearch {
             }
             conditionalLocks.add(lock);
             search.filterCategories(sample -> !sample.isUpgrade())
-                    .filterEntries(entry -> !entry.getRequest().upgradesKey(lock.key()));
+                    .filterEntries(entry -> !entry.getRequest().upgradesKey(lock.key())).cacheMismatches();
         }
         pendingSearches.add(search);
     }

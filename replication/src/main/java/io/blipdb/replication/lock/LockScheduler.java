@@ -2,14 +2,18 @@ package io.blipdb.replication.lock;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.blipdb.group.VersionRange;
 import io.blipdb.replication.certification.Access;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -18,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants, queues and releases the locks of a {@link LockTable}, and breaks the cycles among its waiters. */
 final class LockScheduler {
+    /**
+     * The cycles of one wait that are broken singly. The search for one cycle usually ends early, but may visit all waiters. A {@link
+     * BulkCycleSearch} always visits all that depend on the request, a few times.
+     */
+    private static final int MAX_SINGLE_CYCLE_COUNT = 8;
+
     private final LockRules rules;
     private final GrantedLocks granted;
     private final WaitQueues queues;
@@ -301,15 +311,20 @@ final class LockScheduler {
     /** One request can close a cycle with each of thousands of statements, so this does not recurse. */
     private void breakCycles(LockHolder firstHolder) {
         Deque<LockHolder> holders = new ArrayDeque<>(List.of(firstHolder));
+        int remainingCount = rules.version().isAtLeast(VersionRange.VERSION_6) ? MAX_SINGLE_CYCLE_COUNT : Integer.MAX_VALUE;
         while (!holders.isEmpty()) {
             QueuedRequest request = holders.element().queuedRequest;
             if (request == null || !new CycleDetector(rules).closesCycle(request)) {
                 holders.pop();
                 continue;
             }
+            if (remainingCount == 0) {
+                breakRemainingCycles(firstHolder, new HashSet<>(holders));
+                return;
+            }
             var graph = new WaitForGraph(queues, request);
             List<WaitForGraph.Edge> cycle = graph.findNextCycle();
-            while (graph.canResumeAfter(cycle)) {
+            while (--remainingCount > 0 && graph.canResumeAfter(cycle)) {
                 passWaiters(cycle.get(1).waiter());
                 cycle = graph.findNextCycle();
             }
@@ -338,18 +353,9 @@ final class LockScheduler {
             return null;
         }
         List<QueuedRequest> waiters = Lists.transform(cycle, WaitForGraph.Edge::waiter);
-        QueuedRequest victim = Iterables.tryFind(
-                        waiters,
-                        request -> request.awaitedLocks.getFirst().isTableLock() || request.holder.hasTableLock())
-                .or(Iterables.tryFind(waiters, request -> request.holder.identity.isYielding()))
-                .or(waiters.getFirst());
-        boolean isAmongStatements = waiters.stream().allMatch(request -> request.holder.identity.isSingleStatement());
+        QueuedRequest victim = Collections.min(waiters, Comparator.comparing(VictimClass::of));
         LockHolder holder = victim.holder;
-        cancelWait(holder);
-        listener.onEvent(
-                holder.memberId,
-                new LockEvent.Deadlocked(
-                        holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst(), isAmongStatements));
+        failRequest(victim, waiters.stream().allMatch(request -> request.holder.identity.isSingleStatement()));
         if (!holder.identity.isYielding()) {
             return null;
         }
@@ -358,6 +364,49 @@ final class LockScheduler {
                 Iterables.find(cycle, edge -> edge.blocker().equals(holder)).waiter();
         moveToHead(waiter);
         return waiter.holder;
+    }
+
+    /**
+     * Breaks the cycles through the requests of {@code rootHolders} like {@link #breakCycle}, but all at once. Moving a request adds
+     * only waits that can be passed, so every unavoidable cycle leads through {@code firstHolder}.
+     */
+    private void breakRemainingCycles(LockHolder firstHolder, Set<LockHolder> rootHolders) {
+        var search = new BulkCycleSearch(queues);
+        Set<LockHolder> movedHolders = new LinkedHashSet<>();
+        for (VictimClass victimClass : List.of(VictimClass.values()).reversed()) {
+            for (boolean isAmongStatements : List.of(true, false)) {
+                QueuedRequest start = firstHolder.queuedRequest;
+                if (start == null) {
+                    break;
+                }
+                for (BulkCycleSearch.Victim victim : search.findVictims(start, victimClass, isAmongStatements)) {
+                    failRequest(victim.request(), isAmongStatements);
+                    if (victim.request().holder.identity.isYielding()) {
+                        movedHolders.add(victim.waiter().holder);
+                    }
+                }
+            }
+        }
+        for (QueuedRequest request : listRequests(movedHolders)) {
+            removeRequest(request);
+            addRequest(new QueuedRequest(rules.version(), request.holder, request.awaitedLocks, request.remainingLocks, QueuedRequest.HEAD_RANK, ++arrivalCount));
+        }
+        List<QueuedRequest> roots = listRequests(Sets.union(rootHolders, movedHolders));
+        search.findQueuePassers(roots).forEach(this::passWaiters);
+        search.findLockPassers(roots).forEach(this::passWaiters);
+    }
+
+    private static List<QueuedRequest> listRequests(Set<LockHolder> holders) {
+        return holders.stream().map(holder -> holder.queuedRequest).filter(Objects::nonNull).toList();
+    }
+
+    private void failRequest(QueuedRequest victim, boolean isAmongStatements) {
+        LockHolder holder = victim.holder;
+        cancelWait(holder);
+        listener.onEvent(
+                holder.memberId,
+                new LockEvent.Deadlocked(
+                        holder.transactionId, holder.requestId, victim.awaitedLocks.getFirst(), isAmongStatements));
     }
 
     private void passWaiters(QueuedRequest request) {

@@ -4,6 +4,8 @@ import static io.blipdb.replication.lock.QueuedRequest.precedes;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class LockSearch {
     private int ignoredMemberId = ANY_MEMBER;
     private @Nullable Predicate<IndexedLock> categoryFilter;
     private @Nullable Predicate<IndexedLock> entryFilter;
+    private @Nullable Set<LockTree> treesWithoutMatch;
 
     private LockSearch(Lock probe, Relation relation) {
         this.probe = probe;
@@ -103,6 +106,13 @@ final class LockSearch {
         return this;
     }
 
+    /** For a search that is repeated while its matches are removed. {@link #findAny} then skips the subtrees that it has rejected. */
+    @CanIgnoreReturnValue
+    LockSearch cacheMismatches() {
+        treesWithoutMatch = new HashSet<>();
+        return this;
+    }
+
     Lock getProbe() {
         return probe;
     }
@@ -119,7 +129,7 @@ final class LockSearch {
     /** Returns the match that is nearest to the root, and so a random one. */
     @Nullable
     IndexedLock findAny(@Nullable LockTree tree) {
-        if (tree == null || !admitsSubtree(tree)) {
+        if (tree == null || !admitsSubtree(tree) || (treesWithoutMatch != null && treesWithoutMatch.contains(tree))) {
             return null;
         }
         if (startsTooLate(tree)) {
@@ -129,7 +139,11 @@ final class LockSearch {
             return tree.entry;
         }
         IndexedLock match = findAny(tree.left);
-        return match != null ? match : findAny(tree.right);
+        match = match != null ? match : findAny(tree.right);
+        if (match == null && treesWithoutMatch != null) {
+            treesWithoutMatch.add(tree);
+        }
+        return match;
     }
 
     /** Returns the greatest match by {@link IndexedLock#compare}, with keys below those of {@code keyLimit} unless that is null. */

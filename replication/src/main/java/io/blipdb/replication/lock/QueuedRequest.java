@@ -110,6 +110,12 @@ final class QueuedRequest {
         return !passesWaiters && QUEUE_ORDER.compare(other, this) < 0;
     }
 
+    boolean waitsBehindAny(LockIndex others) {
+        return !passesWaiters
+                && awaitedLocks.stream()
+                        .anyMatch(lock -> others.hasMatch(LockSearch.ofConflicts(lock).endBefore(this)));
+    }
+
     /** Returns whether it only restores a preempted update lock. Its transaction does not wait for that. */
     boolean isPreempted() {
         return rank == HEAD_RANK && awaitedLocks.getFirst().flag() == LockFlag.PREEMPTIBLE;

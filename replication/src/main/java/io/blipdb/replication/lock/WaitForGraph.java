@@ -28,6 +28,7 @@ final class WaitForGraph {
 
     private final WaitQueues queues;
     private final QueuedRequest start;
+    private final WaiterSearches waiterSearches;
     private final Map<QueuedRequest, QueuedRequest> blockersByWaiter = new HashMap<>();
     private final Queue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparing(Waiter::request, QueuedRequest.QUEUE_ORDER));
@@ -40,6 +41,7 @@ final class WaitForGraph {
     WaitForGraph(WaitQueues queues, QueuedRequest start) {
         this.queues = queues;
         this.start = start;
+        this.waiterSearches = new WaiterSearches(queues);
         this.unvisited = queues.getIndex().withoutRequest(start);
         this.currentBlocker = start;
         pending.add(start);
@@ -124,9 +126,19 @@ final class WaitForGraph {
         LockHolder holder = blocker.holder;
         for (int index = 0; index < holder.getLockCount(); index++) {
             if (queues.mayHaveRequest(holder, index)) {
-                addFirstMatch(LockSearch.ofWaiters(holder, holder.getLock(index)));
+                addWaitersOfLock(holder, holder.getLock(index));
             }
         }
+    }
+
+    private void addWaitersOfLock(LockHolder holder, Lock lock) {
+        LockSearch search = LockSearch.ofWaiters(holder, lock);
+        if (waiterSearches.mayBePassedByRange(holder, lock)) {
+            // Each search for the first match would test the passing ranges again.
+            addAllMatches(waiterSearches.createSearch(holder, lock).filterCategories(sample -> !sample.isKeyLock()));
+            search.filterCategories(IndexedLock::isKeyLock);
+        }
+        addFirstMatch(search);
     }
 
     private void addFirstMatch(LockSearch search) {

@@ -26,7 +26,9 @@ public final class CycleWorkload implements BiFunction<String, Integer, Long> {
         /** One request closes a cycle with every second request behind a range, and each of those passes it. */
         WAITERS_BEHIND_RANGE,
         /** The same behind a table lock, with reference locks. */
-        WAITERS_BEHIND_TABLE_LOCK
+        WAITERS_BEHIND_TABLE_LOCK,
+        /** Each of those cycles has a further transaction between the request and the waiter behind the table lock. */
+        INDIRECT_WAITERS_BEHIND_TABLE_LOCK
     }
 
     private static final long HOLDER_ID = 0;
@@ -102,6 +104,16 @@ public final class CycleWorkload implements BiFunction<String, Integer, Long> {
                     acquireLocks(id, id % 2 == 0 ? List.of(parent, ownRow) : List.of(ownRow));
                 }
                 acquireLocks(HOLDER_ID, List.of(otherRow.withMode(RowLockMode.PARENT)));
+            }
+            case INDIRECT_WAITERS_BEHIND_TABLE_LOCK -> {
+                acquireLocks(HOLDER_ID, List.of(row));
+                acquireLocks(-1, List.of(Lock.ofTable(TABLE, RowLockMode.PARENT)));
+                for (int id : ids) {
+                    Lock wallet = Lock.ofKey(createKey(OTHER_TABLE, id), RowLockMode.EXCLUSIVE);
+                    acquireLocks(id, List.of(wallet, createLock(id, RowLockMode.EXCLUSIVE)));
+                    acquireLocks((long) size + id, List.of(otherRow.withMode(RowLockMode.SHARED), wallet));
+                }
+                acquireLocks(HOLDER_ID, List.of(otherRow));
             }
             case INSTANT_WAITERS -> {
                 acquireLocks(HOLDER_ID, List.of(row));

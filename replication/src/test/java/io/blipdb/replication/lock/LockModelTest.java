@@ -144,7 +144,7 @@ class LockModelTest {
     }
 
     /** Compares all pairs, without the table's indexes. */
-    private static boolean canAllHoldersEnd(LockTable table) {
+    static boolean canAllHoldersEnd(LockTable table) {
         List<LockHolder> remaining = new ArrayList<>(table.getHolders());
         boolean hasUnblockedWaiter = remaining.stream()
                 .anyMatch(
@@ -172,7 +172,7 @@ class LockModelTest {
     }
 
     /** An upgrade may have passed an increment or reference lock, which then does not count as held. */
-    private static boolean hasConflictingGrants(LockTable table) {
+    static boolean hasConflictingGrants(LockTable table) {
         List<EscrowIndex.Reservation> grants = table.getHolders().stream()
                 .flatMap(holder -> holder.getLocks().stream()
                         .filter(lock -> table.getRules().isHeld(holder.transactionId, lock.withEscrow(null)))

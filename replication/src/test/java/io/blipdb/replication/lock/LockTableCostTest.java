@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,5 +55,21 @@ class LockTableCostTest {
         long smallCount = workload.apply(scenario.name(), 500);
 
         assertThat(workload.apply(scenario.name(), 5000)).isLessThan(20 * smallCount);
+    }
+
+    @Test
+    void requestThatClosesTheCyclesOfARandomGraphGrowsAboutLinearly() {
+        BiFunction<Integer, Integer, Long> workload = StepCounting.createInstance(RandomCycleWorkload.class);
+        List<String> violations = new ArrayList<>();
+        for (int seed = 0; seed < 300; seed++) {
+            // One shape can be cheap or not, depending on whether the first cycle fails the request.
+            long smallCount = Math.max(workload.apply(seed, SIZE), Math.max(workload.apply(seed, SIZE + 1), workload.apply(seed, SIZE + 2)));
+            long largeCount = workload.apply(seed, 10 * SIZE);
+            if (largeCount > MAX_GROWTH * smallCount && largeCount > NEGLIGIBLE_STEPS_PER_LOCK * 10 * SIZE) {
+                violations.add("seed %s: %s and %s steps".formatted(seed, smallCount, largeCount));
+            }
+        }
+
+        assertThat(violations).isEmpty();
     }
 }
