@@ -10,8 +10,3 @@ The returned node now stops as diverged, and the others serve.
 **Rejected.** A cluster id that depends on the file's members: standbys that start before and after the deletion of a table would disagree.
 
 **Tests.** `ReplicaLoaderTest.promotedLogOutranksTheLaterEpochsOfTheFormerCluster`, `PeersTest`.
-
-## Open: `repeated_promotion_reuses_cluster_id`
-
-The same test found that a directory left from a drill has the id of a later promotion of the same standbys, and stops them as diverged. Their data stays intact. The standbys share no input that differs between two promotions,
-so the winner of the election has to choose the id, and the others have to change theirs, as at a founding. That was not attempted yet.

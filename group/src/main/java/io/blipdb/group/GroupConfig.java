@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions what the member advertises; only the simulation of an earlier release changes it
  * @param learner the local node, if it is no member
  * @param promotionId 0, unless {@code members} were standbys. All of them then have the same value, which becomes part of the
- *     id of a new cluster. Once all are present, the longest of their logs becomes its origin.
+ *     provisional id of a new cluster. Once all are present, the longest of their logs becomes its origin.
  */
 public record GroupConfig(
         int localId,

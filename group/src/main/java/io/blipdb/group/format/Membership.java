@@ -57,6 +57,11 @@ public record Membership(
                 LearnerRoster.EMPTY);
     }
 
+    /** See {@link #createUnformed}. */
+    public boolean isUnformed() {
+        return isUnanimous(voter -> voter.incarnation() == Voter.UNASSIGNED_INCARNATION);
+    }
+
     public boolean isJoint() {
         return voterSets.size() > 1;
     }

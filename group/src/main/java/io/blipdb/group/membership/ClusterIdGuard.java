@@ -1,6 +1,7 @@
 package io.blipdb.group.membership;
 
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.format.ClusterIds;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
@@ -33,8 +34,13 @@ public final class ClusterIdGuard {
                 replica.assignClusterId(frame.clusterId());
             }
         }
+        if (provesFinalId(frame)) {
+            replica.assignClusterId(frame.clusterId());
+        }
         long localId = replica.getClusterId();
-        if (frame.clusterId() == localId || frame.clusterId() == Membership.NO_CLUSTER) {
+        if (frame.clusterId() == localId
+                || frame.clusterId() == Membership.NO_CLUSTER
+                || isFromProvisionalVoter(senderId, frame)) {
             return true;
         }
         if (localId != Membership.NO_CLUSTER && frame.message() instanceof Message.Heartbeat) {
@@ -53,6 +59,27 @@ public final class ClusterIdGuard {
                 && (heartbeat.status().role().claimsEpoch()
                         || isKnownVoter(heartbeat.echo())
                         || isUndisputed(frame.clusterId()));
+    }
+
+    /**
+     * Returns whether the sender has committed the election that ends this promotion. A directory of another promotion knows no
+     * local incarnation. A disk that was refilled meanwhile has none in that election, and follows a sequencer like an empty one.
+     */
+    private boolean provesFinalId(Frame frame) {
+        return frame.clusterId() != replica.getClusterId()
+                && replica.hasProvisionalClusterId()
+                && ClusterIds.haveSameLineage(frame.clusterId(), replica.getClusterId())
+                && frame.message() instanceof Message.Heartbeat heartbeat
+                && (isKnownVoter(heartbeat.echo())
+                        || (replica.isRefilled() && heartbeat.status().role().claimsEpoch()));
+    }
+
+    /** Returns whether the sender has taken part in the election of this promoted cluster, and has yet to learn its id. */
+    private boolean isFromProvisionalVoter(int senderId, Frame frame) {
+        Membership membership = replica.getMembership();
+        return ClusterIds.isProvisionalId(frame.clusterId(), context.config().promotionId())
+                && membership.clusterId() == replica.getClusterId()
+                && membership.isVoter(senderId, frame.incarnation());
     }
 
     private boolean isKnownVoter(Message.Echo echo) {

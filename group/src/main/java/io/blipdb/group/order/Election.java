@@ -2,6 +2,8 @@ package io.blipdb.group.order;
 
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.Member;
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.ClusterIds;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -183,6 +185,11 @@ public final class Election {
         Membership membership = replica.getMembership();
         if (membership.clusterId() == Membership.NO_CLUSTER) {
             membership = membership.withClusterId(context.generateId()).withClusterVersion(peers.findFoundingVersion());
+        } else if (replica.hasProvisionalClusterId()
+                && membership.isUnformed()
+                && membership.clusterVersion() >= VersionRange.VERSION_6) {
+            membership = membership.withClusterId(
+                    ClusterIds.createSuccessorId(membership.clusterId(), context.generateId()));
         }
         long supersededMask = peers.createMask(peer -> !peers.isVoter(peer)
                 && replica.getMembership().getSession(peer.getId()).sessionId() != Session.NONE);

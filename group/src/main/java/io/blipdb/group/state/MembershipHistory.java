@@ -11,7 +11,8 @@ import java.util.function.UnaryOperator;
 
 /** The last committed membership and those after it, so that truncating the log restores the previous one. */
 final class MembershipHistory {
-    private record Item(long seqno, Membership membership) {}
+    /** {@code membership} is the translation of {@code logged}. */
+    private record Item(long seqno, Membership logged, Membership membership) {}
 
     private final List<Item> items = new ArrayList<>();
 
@@ -20,23 +21,28 @@ final class MembershipHistory {
     /** Applies {@code newTranslator} to the present and all later memberships. */
     void setTranslator(UnaryOperator<Membership> newTranslator) {
         translator = newTranslator;
-        items.replaceAll(item -> new Item(item.seqno(), translator.apply(item.membership())));
+        repeatTranslation();
+    }
+
+    /** Follows a change of the state on which the translator depends. */
+    void repeatTranslation() {
+        items.replaceAll(item -> createItem(item.seqno(), item.logged()));
     }
 
     void resetTo(long seqno, Membership membership) {
         items.clear();
-        items.add(new Item(seqno, translator.apply(membership)));
+        items.add(createItem(seqno, membership));
     }
 
     /** Replaces what is known up to {@code seqno}, and keeps later entries. */
     void replacePrefix(long seqno, Membership membership) {
         items.removeIf(item -> item.seqno() <= seqno);
-        items.addFirst(new Item(seqno, translator.apply(membership)));
+        items.addFirst(createItem(seqno, membership));
     }
 
     void onAppended(LogEntry entry) {
         if (Payloads.isMembership(entry.payload())) {
-            items.add(new Item(entry.seqno(), translator.apply(MembershipCodec.decode(entry.payload()))));
+            items.add(createItem(entry.seqno(), MembershipCodec.decode(entry.payload())));
         }
     }
 
@@ -55,11 +61,19 @@ final class MembershipHistory {
         return items.stream().map(Item::membership).allMatch(condition);
     }
 
+    Membership getCommitted() {
+        return items.getFirst().membership();
+    }
+
     Membership getLatest() {
         return items.getLast().membership();
     }
 
     long getLatestSeqno() {
         return items.getLast().seqno();
+    }
+
+    private Item createItem(long seqno, Membership logged) {
+        return new Item(seqno, logged, translator.apply(logged));
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.blipdb.group.DivergenceException;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.Member;
+import io.blipdb.group.format.ClusterIds;
 import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.format.LogPosition;
 import io.blipdb.group.format.Membership;
@@ -36,6 +37,7 @@ public final class Replica {
     private Role role = Role.STARTING;
     private LogPosition committed = LogPosition.ZERO;
     private long lastEpoch;
+    private long promotionId;
     private @Nullable CommitHint writtenHint;
     /** Membership entries up to this seqno may be missing from the history, until a full copy covers it. */
     private long unscannedSeqno;
@@ -67,6 +69,12 @@ public final class Replica {
         return metadata.clusterId();
     }
 
+    /** Returns whether this is a promoted standby that knows of no committed election; see {@link ClusterIds}. */
+    public boolean hasProvisionalClusterId() {
+        return ClusterIds.isProvisionalId(getClusterId(), promotionId)
+                && history.getCommitted().isUnformed();
+    }
+
     public long getIncarnation() {
         return metadata.incarnation();
     }
@@ -76,7 +84,7 @@ public final class Replica {
     }
 
     /** See {@link Metadata#isRefilled}. */
-    boolean isRefilled() {
+    public boolean isRefilled() {
         return metadata.isRefilled();
     }
 
@@ -167,6 +175,7 @@ public final class Replica {
 
     public void assignClusterId(long clusterId) {
         writeMetadata(clusterId, metadata.incarnation(), metadata.promisedEpoch(), metadata.generation());
+        history.repeatTranslation();
     }
 
     /** Gives up the vote of the current incarnation. The new one has reported nothing, so it is confirmed. */
@@ -230,6 +239,7 @@ public final class Replica {
         if (metadata.clusterId() == Membership.NO_CLUSTER && getMembership().clusterId() != Membership.NO_CLUSTER) {
             assignClusterId(getMembership().clusterId());
         }
+        replaceProvisionalClusterId();
     }
 
     /**
@@ -289,11 +299,27 @@ public final class Replica {
     }
 
     /** Makes the memberships of other clusters count as the {@link Membership#createSuccessor} with {@code members}. */
-    void succeedOtherClusters(List<Member> members) {
-        history.setTranslator(membership ->
-                membership.clusterId() == getClusterId() || membership.clusterId() == Membership.NO_CLUSTER
-                        ? membership
-                        : membership.createSuccessor(getClusterId(), members));
+    void succeedOtherClusters(List<Member> members, long configuredPromotionId) {
+        promotionId = configuredPromotionId;
+        history.setTranslator(membership -> membership.clusterId() == getClusterId()
+                        || membership.clusterId() == Membership.NO_CLUSTER
+                        || hasFinalClusterId(membership)
+                ? membership
+                : membership.createSuccessor(getClusterId(), members));
+        replaceProvisionalClusterId();
+    }
+
+    /** The promotion has created the local incarnation, so no former cluster has it as a voter. */
+    private boolean hasFinalClusterId(Membership membership) {
+        return ClusterIds.isProvisionalId(getClusterId(), promotionId)
+                && membership.clusterId() != getClusterId()
+                && membership.isVoter(metadata.memberId(), getIncarnation());
+    }
+
+    private void replaceProvisionalClusterId() {
+        if (hasFinalClusterId(history.getCommitted())) {
+            assignClusterId(history.getCommitted().clusterId());
+        }
     }
 
     /** Turns the log of a standby into that of a member of another cluster, in one write. */

@@ -6,6 +6,7 @@ import io.blipdb.group.GroupConfig;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.Member;
 import io.blipdb.group.StartMode;
+import io.blipdb.group.format.ClusterIds;
 import io.blipdb.group.format.CommitHint;
 import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.LogPosition;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Builds the {@link Replica} at start from what the log and the store hold. */
 final class ReplicaLoader {
     private static final int SCAN_BYTES = 4 << 20;
-
-    /** A forced recovery keeps these bits of the cluster id, since a store may still be replaying the old history. */
-    private static final long LINEAGE_MASK = (1L << 30) - 1;
 
     private final GroupConfig config;
     private final Log log;
@@ -161,7 +159,7 @@ final class ReplicaLoader {
         checkState(
                 storeClusterId == Membership.NO_CLUSTER
                         || metadata.clusterId() == Membership.NO_CLUSTER
-                        || (storeClusterId & LINEAGE_MASK) == (metadata.clusterId() & LINEAGE_MASK),
+                        || ClusterIds.haveSameLineage(storeClusterId, metadata.clusterId()),
                 "the store belongs to cluster %s, but the log belongs to cluster %s",
                 Long.toHexString(storeClusterId),
                 Long.toHexString(metadata.clusterId()));
@@ -185,8 +183,8 @@ final class ReplicaLoader {
 
     /**
      * The standbys' logs are prefixes of one another. Under voters without incarnations only a unanimous election can follow,
-     * whose winner copies the longest. All derive the same cluster id, so they need no agreement beforehand. A standby that takes
-     * no part in that election may have later entries of the former cluster, which must never look better than the new ones.
+     * whose winner copies the longest. All derive the same provisional cluster id, so they need no agreement beforehand. A standby that
+     * takes no part in that election may have later entries of the former cluster, which must never look better than the new ones.
      */
     private void promoteStandby(Replica replica, Metadata recovered, long storeSeqno) {
         if (Member.isLearnerId(recovered.memberId())) {
@@ -199,21 +197,19 @@ final class ReplicaLoader {
             replica.promiseEpoch(Epochs.addPromotionOffset(replica.getPromisedEpoch()));
             padLog(replica, storeSeqno);
             long oldId = replica.getClusterId();
-            long clusterId =
-                    (config.promotionId() & (Voter.COPIED_LOG_BIT - 1) & ~LINEAGE_MASK) | (oldId & LINEAGE_MASK);
+            long clusterId = ClusterIds.createProvisionalId(oldId, config.promotionId());
             replica.adoptMemberIdentity(
                     oldId == Membership.NO_CLUSTER ? oldId : clusterId, config.localId(), idGenerator.getAsLong());
             events.emit(
                     GroupEvent.Kind.WARNING,
-                    "promoted from a standby of cluster %x, whose log ends here at seqno %d; the longest log of all standbys continues as cluster %x"
-                            .formatted(oldId, log.getLastSeqno(), clusterId));
+                    "promoted from a standby of cluster %x, whose log ends here at seqno %d; the longest log of all standbys continues under a new cluster id"
+                            .formatted(oldId, log.getLastSeqno()));
         }
-        replica.succeedOtherClusters(config.members());
+        replica.succeedOtherClusters(config.members(), config.promotionId());
     }
 
     private void forceNewCluster(Replica replica, long storeSeqno) {
-        long clusterId = (idGenerator.getAsLong() & ~LINEAGE_MASK)
-                | (replica.getMembership().clusterId() & LINEAGE_MASK);
+        long clusterId = ClusterIds.createSuccessorId(replica.getMembership().clusterId(), idGenerator.getAsLong());
         long seqno = Math.max(log.getLastSeqno(), storeSeqno);
         Membership unformed = replica.getMembership().createSuccessor(clusterId, config.members());
         replica.promiseEpoch(Epochs.createNext(replica.getPromisedEpoch(), config.localId()));

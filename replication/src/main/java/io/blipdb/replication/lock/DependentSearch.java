@@ -52,7 +52,8 @@ final class DependentSearch {
     /** Returns a search of the remaining requests, which wait only for the target's current request. This one must be finished. */
     DependentSearch createConditionalSearch() {
         var search = new DependentSearch(this);
-        conditionalLocks.forEach(lock -> search.pendingSearches.add(LockSearch.ofWaiters(target, lock).cacheMismatches()));
+        conditionalLocks.forEach(lock ->
+                search.pendingSearches.add(LockSearch.ofWaiters(target, lock).cacheMismatches()));
         search.addSuccessorSearches(target);
         return search;
     }
@@ -117,7 +118,8 @@ final class DependentSearch {
             }
             conditionalLocks.add(lock);
             search.filterCategories(sample -> !sample.isUpgrade())
-                    .filterEntries(entry -> !entry.getRequest().upgradesKey(lock.key())).cacheMismatches();
+                    .filterEntries(entry -> !entry.getRequest().upgradesKey(lock.key()))
+                    .cacheMismatches();
         }
         pendingSearches.add(search);
     }

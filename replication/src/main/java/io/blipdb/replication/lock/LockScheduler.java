@@ -311,7 +311,8 @@ final class LockScheduler {
     /** One request can close a cycle with each of thousands of statements, so this does not recurse. */
     private void breakCycles(LockHolder firstHolder) {
         Deque<LockHolder> holders = new ArrayDeque<>(List.of(firstHolder));
-        int remainingCount = rules.version().isAtLeast(VersionRange.VERSION_6) ? MAX_SINGLE_CYCLE_COUNT : Integer.MAX_VALUE;
+        int remainingCount =
+                rules.version().isAtLeast(VersionRange.VERSION_6) ? MAX_SINGLE_CYCLE_COUNT : Integer.MAX_VALUE;
         while (!holders.isEmpty()) {
             QueuedRequest request = holders.element().queuedRequest;
             if (request == null || !new CycleDetector(rules).closesCycle(request)) {
@@ -389,7 +390,13 @@ final class LockScheduler {
         }
         for (QueuedRequest request : listRequests(movedHolders)) {
             removeRequest(request);
-            addRequest(new QueuedRequest(rules.version(), request.holder, request.awaitedLocks, request.remainingLocks, QueuedRequest.HEAD_RANK, ++arrivalCount));
+            addRequest(new QueuedRequest(
+                    rules.version(),
+                    request.holder,
+                    request.awaitedLocks,
+                    request.remainingLocks,
+                    QueuedRequest.HEAD_RANK,
+                    ++arrivalCount));
         }
         List<QueuedRequest> roots = listRequests(Sets.union(rootHolders, movedHolders));
         search.findQueuePassers(roots).forEach(this::passWaiters);
@@ -397,7 +404,10 @@ final class LockScheduler {
     }
 
     private static List<QueuedRequest> listRequests(Set<LockHolder> holders) {
-        return holders.stream().map(holder -> holder.queuedRequest).filter(Objects::nonNull).toList();
+        return holders.stream()
+                .map(holder -> holder.queuedRequest)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void failRequest(QueuedRequest victim, boolean isAmongStatements) {

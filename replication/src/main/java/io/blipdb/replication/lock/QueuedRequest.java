@@ -113,7 +113,8 @@ final class QueuedRequest {
     boolean waitsBehindAny(LockIndex others) {
         return !passesWaiters
                 && awaitedLocks.stream()
-                        .anyMatch(lock -> others.hasMatch(LockSearch.ofConflicts(lock).endBefore(this)));
+                        .anyMatch(lock ->
+                                others.hasMatch(LockSearch.ofConflicts(lock).endBefore(this)));
     }
 
     /** Returns whether it only restores a preempted update lock. Its transaction does not wait for that. */

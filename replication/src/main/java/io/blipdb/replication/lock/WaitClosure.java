@@ -62,7 +62,11 @@ final class WaitClosure {
                 if (visitedGrants.add(grant)) {
                     searches.add(LockSearch.ofConflicts(grant.lock())
                             .filterCategories(sample -> isRelevant(grant.lock(), sample.lock))
-                            .filterEntries(entry -> scope.includesWait(entry.getRequest(), grant.state(), grant.lock().key())).cacheMismatches());
+                            .filterEntries(entry -> scope.includesWait(
+                                    entry.getRequest(),
+                                    grant.state(),
+                                    grant.lock().key()))
+                            .cacheMismatches());
                 }
             }
             if (scope == WaitScope.ALL) {
@@ -114,13 +118,16 @@ final class WaitClosure {
         for (Lock awaited : waiter.awaitedLocks) {
             LockSearch grants = LockSearch.ofConflicts(awaited)
                     .filterCategories(sample -> isRelevant(sample.lock, awaited))
-                    .filterEntries(entry -> scope.includesWait(waiter, GrantState.of(entry.holder, entry.lock), entry.lock.key())).cacheMismatches();
+                    .filterEntries(entry ->
+                            scope.includesWait(waiter, GrantState.of(entry.holder, entry.lock), entry.lock.key()))
+                    .cacheMismatches();
             for (IndexedLock match; (match = unvisitedGrants.findAny(grants)) != null; ) {
                 unvisitedGrants = unvisitedGrants.withoutEntry(match);
                 blockers.addAll(requestsByGrant.get(new Grant(match.lock, GrantState.of(match.holder, match.lock))));
             }
             LockSearch predecessors = LockSearch.ofConflicts(awaited).endBefore(waiter);
-            for (IndexedLock match; !waiter.passesWaiters && (match = unvisitedRequests.findAny(predecessors)) != null; ) {
+            for (IndexedLock match;
+                    !waiter.passesWaiters && (match = unvisitedRequests.findAny(predecessors)) != null; ) {
                 unvisitedRequests = unvisitedRequests.withoutRequest(match.getRequest());
                 blockers.add(match.getRequest());
             }

@@ -63,7 +63,9 @@ class LockTableCostTest {
         List<String> violations = new ArrayList<>();
         for (int seed = 0; seed < 300; seed++) {
             // One shape can be cheap or not, depending on whether the first cycle fails the request.
-            long smallCount = Math.max(workload.apply(seed, SIZE), Math.max(workload.apply(seed, SIZE + 1), workload.apply(seed, SIZE + 2)));
+            long smallCount = Math.max(
+                    workload.apply(seed, SIZE),
+                    Math.max(workload.apply(seed, SIZE + 1), workload.apply(seed, SIZE + 2)));
             long largeCount = workload.apply(seed, 10 * SIZE);
             if (largeCount > MAX_GROWTH * smallCount && largeCount > NEGLIGIBLE_STEPS_PER_LOCK * 10 * SIZE) {
                 violations.add("seed %s: %s and %s steps".formatted(seed, smallCount, largeCount));

@@ -29,17 +29,26 @@ class ManyCyclesTest {
             graph.getSetupCommands().forEach(command -> applyCommand(table, command));
             List<LockEvent> restoredEvents = new ArrayList<>();
             var restored = new LockTable(1024, (_, event) -> restoredEvents.add(event));
-            LockTableFormat.restoreTable(restored, LockTableFormat.captureTable(table).get());
+            LockTableFormat.restoreTable(
+                    restored, LockTableFormat.captureTable(table).get());
             events.clear();
 
             applyCommand(table, graph.getClosingCommand());
             applyCommand(restored, graph.getClosingCommand());
 
             assertThat(restoredEvents).as("seed %s", seed).isEqualTo(events);
-            assertThat(LockTableFormat.captureTable(restored).get()).as("seed %s", seed).isEqualTo(LockTableFormat.captureTable(table).get());
-            assertThat(LockModelTest.canAllHoldersEnd(table)).as("cycle or lost grant with seed %s", seed).isTrue();
-            assertThat(LockModelTest.hasConflictingGrants(table)).as("conflict with seed %s", seed).isFalse();
-            maxVictimCount = Math.max(maxVictimCount, (int) events.stream().filter(LockEvent.Deadlocked.class::isInstance).count());
+            assertThat(LockTableFormat.captureTable(restored).get())
+                    .as("seed %s", seed)
+                    .isEqualTo(LockTableFormat.captureTable(table).get());
+            assertThat(LockModelTest.canAllHoldersEnd(table))
+                    .as("cycle or lost grant with seed %s", seed)
+                    .isTrue();
+            assertThat(LockModelTest.hasConflictingGrants(table))
+                    .as("conflict with seed %s", seed)
+                    .isFalse();
+            maxVictimCount = Math.max(maxVictimCount, (int) events.stream()
+                    .filter(LockEvent.Deadlocked.class::isInstance)
+                    .count());
         }
 
         assertThat(maxVictimCount).isGreaterThan(SIZE / 3);
@@ -50,7 +59,8 @@ class ManyCyclesTest {
         if (event instanceof LockEvent.Deadlocked deadlock) {
             LockHolder victim = requireNonNull(table.findHolder(deadlock.transactionId()));
             // The event follows the removal of the request.
-            victim.queuedRequest = new QueuedRequest(table.getRules().version(), victim, List.of(deadlock.lock()), List.of(), 0, 0);
+            victim.queuedRequest =
+                    new QueuedRequest(table.getRules().version(), victim, List.of(deadlock.lock()), List.of(), 0, 0);
             assertThat(hasUnavoidablePath(victim, victim, deadlock.isAmongStatements(), new HashSet<>()))
                     .as("the cycle of %s with seed %s", deadlock, seed)
                     .isTrue();
@@ -59,7 +69,8 @@ class ManyCyclesTest {
     }
 
     /** Compares all pairs, and omits the requests that should have failed in place of {@code victim}. */
-    private boolean hasUnavoidablePath(LockHolder holder, LockHolder victim, boolean isAmongStatements, Set<LockHolder> visited) {
+    private boolean hasUnavoidablePath(
+            LockHolder holder, LockHolder victim, boolean isAmongStatements, Set<LockHolder> visited) {
         QueuedRequest request = holder.queuedRequest;
         if (request == null
                 || !visited.add(holder)
@@ -70,7 +81,10 @@ class ManyCyclesTest {
         var passing = new QueuedRequest(table.getRules().version(), holder, request.awaitedLocks, List.of(), 0, 0);
         passing.passesWaiters = true;
         return table.getHolders().stream()
-                .filter(other -> other.findLock(lock -> passing.conflictsWith(lock) && passing.waitsForGrant(other, lock)) != null)
-                .anyMatch(other -> other.equals(victim) || hasUnavoidablePath(other, victim, isAmongStatements, visited));
+                .filter(other ->
+                        other.findLock(lock -> passing.conflictsWith(lock) && passing.waitsForGrant(other, lock))
+                                != null)
+                .anyMatch(
+                        other -> other.equals(victim) || hasUnavoidablePath(other, victim, isAmongStatements, visited));
     }
 }

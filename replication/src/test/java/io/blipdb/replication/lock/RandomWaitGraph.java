@@ -42,13 +42,22 @@ final class RandomWaitGraph {
     RandomWaitGraph(long seed, int size) {
         random = new Random(new Random(seed).nextLong());
         List<WaitKind> waitKinds = chooseMix(List.of(WaitKind.values()));
-        List<OwnerIdentity> identities = chooseMix(List.of(OwnerIdentity.NONE, OwnerIdentity.SINGLE_STATEMENT, OwnerIdentity.YIELDING_STATEMENT, OwnerIdentity.YIELDING_STATEMENT));
-        Lock eventLock = EVENT.withMode(chooseElement(List.of(RowLockMode.SHARED, RowLockMode.INCREMENT, RowLockMode.REFERENCE)));
+        List<OwnerIdentity> identities = chooseMix(List.of(
+                OwnerIdentity.NONE,
+                OwnerIdentity.SINGLE_STATEMENT,
+                OwnerIdentity.YIELDING_STATEMENT,
+                OwnerIdentity.YIELDING_STATEMENT));
+        Lock eventLock = EVENT.withMode(
+                chooseElement(List.of(RowLockMode.SHARED, RowLockMode.INCREMENT, RowLockMode.REFERENCE)));
         int tableLockPercent = chooseElement(List.of(0, 0, 30, 100));
         int incrementPercent = chooseElement(List.of(0, 50, 100));
         Lock scan = random.nextBoolean() ? Lock.ofTable(SEATS, RowLockMode.PARENT) : createRange(SEATS, 0, size + 1);
-        Lock lastLock = chooseElement(List.of(EVENT.withMode(RowLockMode.PARENT), createRange(WALLETS, size / 2, size + 1), createRange(EVENTS, 0, 1)));
-        List<Lock> rootLocks = new ArrayList<>(List.of(createLock(SEATS, 0), createLock(WALLETS, 0), createReservation(ROOT_ID)));
+        Lock lastLock = chooseElement(List.of(
+                EVENT.withMode(RowLockMode.PARENT),
+                createRange(WALLETS, size / 2, size + 1),
+                createRange(EVENTS, 0, 1)));
+        List<Lock> rootLocks =
+                new ArrayList<>(List.of(createLock(SEATS, 0), createLock(WALLETS, 0), createReservation(ROOT_ID)));
         if (random.nextBoolean()) {
             rootLocks.add(eventLock);
         }
@@ -68,7 +77,10 @@ final class RandomWaitGraph {
             addRequest(id, chooseElement(identities), locks);
         }
         for (int id = 1; id <= size; id++) {
-            addRequest(id, OwnerIdentity.NONE, List.of(createAwaitedLock(id == 1 ? WaitKind.SEAT_BEHIND_SCAN : chooseElement(waitKinds), id)));
+            addRequest(
+                    id,
+                    OwnerIdentity.NONE,
+                    List.of(createAwaitedLock(id == 1 ? WaitKind.SEAT_BEHIND_SCAN : chooseElement(waitKinds), id)));
         }
         addRequest(ROOT_ID, OwnerIdentity.NONE, List.of(lastLock));
     }
@@ -113,7 +125,8 @@ final class RandomWaitGraph {
     }
 
     private static Lock createReservation(long transactionId) {
-        return COUNTER.withMode(RowLockMode.INCREMENT).withEscrow(new Escrow(transactionId, 0, new RowKey(new byte[] {1})));
+        return COUNTER.withMode(RowLockMode.INCREMENT)
+                .withEscrow(new Escrow(transactionId, 0, new RowKey(new byte[] {1})));
     }
 
     private static Lock createLock(int keyspaceId, int row) {

@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Turns the configuration of a standby into that of a member. Each standby derives the same members and the same id. */
+/** Turns the configuration of a standby into that of a member. Each standby derives the same members and the same promotion id. */
 public final class Promotion {
     private static final Pattern FIRST_TABLE = Pattern.compile("^\\s*\\[\\[", Pattern.MULTILINE);
 

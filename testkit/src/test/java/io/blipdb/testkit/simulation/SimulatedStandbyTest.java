@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
@@ -17,10 +16,18 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standbys at a round trip of 80 ms from a cluster under load. */
 class SimulatedStandbyTest {
+    enum ElectionFault {
+        FOLLOWER_CRASH,
+        SEQUENCER_CRASH,
+        OUTAGE_BEFORE_COMMIT,
+        OUTAGE_AFTER_COMMIT
+    }
+
     @Test
     void standbyFollowsOutsideTheViewAndResumesAfterAnOutage() {
         try (var test = new ScriptedCluster(3)) {
@@ -185,9 +192,108 @@ class SimulatedStandbyTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "repeated_promotion_reuses_cluster_id", message = "not to be equal")
     void twoPromotionsOfTheSameStandbysFoundDifferentClusters() {
         assertThat(promoteAfterLoad(100)).isNotEqualTo(promoteAfterLoad(2000));
+    }
+
+    /** Both simulations have the same seed, and so the same former cluster. */
+    @Test
+    void directoryOfAnEarlierPromotionIsRefused() {
+        try (var drill = new ScriptedCluster(3);
+                var test = new ScriptedCluster(3)) {
+            promoteStandbys(drill, addStandbys(drill, 3));
+            drill.startLoad();
+            drill.runForMillis(1000);
+            List<SimulatedNode> standbys = addStandbys(test, 3);
+            test.runForMillis(500);
+            List<SimulatedNode> members = moveToMembers(test, standbys);
+            members.getLast()
+                    .replaceStorageByForeignVolume(drill.cluster.getNodes().getLast());
+
+            members.forEach(node -> startPromoted(test, node));
+            test.runForMillis(5000);
+
+            assertThat(members).allMatch(SimulatedNode::isRunning).noneMatch(SimulatedNode::isPrimary);
+            assertThat(members.getFirst().getEvents())
+                    .anyMatch(event -> event.message().contains("belongs to cluster"));
+        }
+    }
+
+    /** One follower has voted, but has not received the entry with the final id. */
+    @ParameterizedTest
+    @EnumSource
+    void promotionEndsWithOneClusterIdAfterAFaultInItsElection(ElectionFault fault) {
+        try (var test = new ScriptedCluster(3)) {
+            long provisionalId = electPromotedSequencer(test);
+            List<SimulatedNode> members = test.cluster.getNodes();
+            SimulatedNode sequencer = test.getSequencer();
+            SimulatedNode follower = test.getFollowers().getFirst();
+            follower.kill();
+            if (fault != ElectionFault.OUTAGE_BEFORE_COMMIT) {
+                test.simulation.awaitCondition(
+                        "the election is committed", () -> sequencer.getStatus().clusterId() != provisionalId);
+            }
+
+            switch (fault) {
+                case FOLLOWER_CRASH -> {
+                    test.runForMillis(1000);
+                    startPromoted(test, follower);
+                }
+                case OUTAGE_BEFORE_COMMIT, OUTAGE_AFTER_COMMIT -> {
+                    members.forEach(SimulatedNode::losePower);
+                    members.forEach(node -> startPromoted(test, node));
+                }
+                case SEQUENCER_CRASH -> {
+                    sequencer.kill();
+                    startPromoted(test, follower);
+                    test.simulation.awaitCondition("the others serve", follower::isPrimary);
+                    startPromoted(test, sequencer);
+                }
+            }
+
+            test.startLoad();
+            test.verifyRecovery();
+            assertThat(test.getStatus().clusterId()).isNotEqualTo(provisionalId);
+            assertThat(members)
+                    .allMatch(node ->
+                            node.getStatus().clusterId() == test.getStatus().clusterId());
+        }
+    }
+
+    @Test
+    void diskThatIsRefilledDuringTheElectionGetsTheFinalClusterId() {
+        try (var test = new ScriptedCluster(3)) {
+            long provisionalId = electPromotedSequencer(test);
+            SimulatedNode refilled = test.getFollowers().getFirst();
+            SimulatedNode stopped = test.getFollowers().getLast();
+            stopped.kill();
+            refilled.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+            startPromoted(test, refilled);
+            test.simulation.awaitCondition(
+                    "the empty disk has the provisional id",
+                    () -> refilled.getStatus().clusterId() == provisionalId);
+
+            startPromoted(test, stopped);
+
+            test.startLoad();
+            test.verifyRecovery();
+            assertThat(refilled.getStatus().clusterId())
+                    .isEqualTo(test.getStatus().clusterId())
+                    .isNotEqualTo(provisionalId);
+        }
+    }
+
+    /** Returns the provisional cluster id. The sequencer's first entry is then on its way. */
+    private static long electPromotedSequencer(ScriptedCluster test) {
+        List<SimulatedNode> members = moveToMembers(test, addStandbys(test, 3));
+        test.cluster.getContext().network().impairLinks((_, _) -> true, link -> {
+            link.addLatency(Duration.ofMillis(15));
+            return () -> {};
+        });
+        members.forEach(node -> startPromoted(test, node));
+        test.simulation.awaitCondition(
+                "a sequencer is elected", () -> test.cluster.findSequencer().isPresent());
+        return test.getStatus().clusterId();
     }
 
     /** Returns the id of the promoted cluster. */
