@@ -6,6 +6,6 @@
 The record then kept those steps. Their digests include local variables, and their transaction cannot move.
 
 **Fix.** The replay omits the repeated steps. If it fails, the statement with the conflict gets the error as before. If it succeeds, the segment runs merged again.
-The steps remain if one of them has sent a result set, if none of them has a conflict, or after 10 repetitions.
+The steps remain if none of them has a conflict, or after 10 repetitions.
 
-**Test.** `callBesideAHandlerIsMergedAgainAfterAConflict` in `CallRepetitionTest`. `OpenTransactionCallTest` has the case with a result set as an expected failure, `call_with_result_set_stays_stepwise`.
+**Test.** `callBesideAHandlerIsMergedAgainAfterAConflict` in `CallRepetitionTest`. A call with a result set needed [another fix](call-with-result-set-stays-stepwise.md).

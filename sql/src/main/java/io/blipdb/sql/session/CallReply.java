@@ -21,12 +21,12 @@ record CallReply(Session session, StatementRequest request, ExecutionControl con
         return result.error() != null;
     }
 
-    /** Follows the rollback of a segment that has failed with {@code cause}. */
-    void repeatStepwise(Throwable cause) {
+    /** Follows the rollback of a segment that has failed with {@code cause}. See {@link ProcedureCall#repeatStepwise}. */
+    void repeatStepwise(Throwable cause, int statementCount) {
         ProcedureCall running = session.findCall();
         ProcedureCall call =
                 running != null ? running : new ProcedureCall(session, request, control.isInterrupted(), false);
         session.runAfterLockRelease(
-                session.getState().getTransaction().getLockRelease(), () -> call.repeatStepwise(cause));
+                session.getState().getTransaction().getLockRelease(), () -> call.repeatStepwise(cause, statementCount));
     }
 }

@@ -81,6 +81,7 @@ final class CallSegment {
 
     private @Nullable Execution execution;
     private boolean hasEnteredProcedure;
+    private int statementCount;
 
     /** Whether the lock policy is that of a query, although the statement is planned as a write. */
     private boolean hasQueryPolicy;
@@ -98,6 +99,7 @@ final class CallSegment {
     /** Precedes each execution, and the evaluation of its arguments. */
     void startExecution() {
         hasEnteredProcedure = false;
+        statementCount = 0;
         handlingPrograms.clear();
         setQueryPolicy(false);
         setStatementOrder(false);
@@ -106,6 +108,11 @@ final class CallSegment {
     /** Returns whether the latest execution has got past the arguments of the client's CALL. */
     boolean hasEnteredProcedure() {
         return hasEnteredProcedure;
+    }
+
+    /** Returns how many statements that use the transaction the latest execution has started. */
+    int getStatementCount() {
+        return statementCount;
     }
 
     /** Returns whether a handler might take {@code condition} from a statement of the latest execution. */
@@ -324,6 +331,7 @@ final class CallSegment {
             if (usesData) {
                 setQueryPolicy(isInOpenTransaction && !readsLikeWrite);
             }
+            statementCount += usesTransaction ? 1 : 0;
             runner.executeRequest(stack, request, plan);
             if (usesData && !isRefusedWrite) {
                 dataStatementCount++;
@@ -503,7 +511,7 @@ final class CallSegment {
     }
 
     /** The pipeline reads the session's settings only when a statement starts. */
-    private static boolean isAlwaysStandalone(Statement syntax) {
+    static boolean isAlwaysStandalone(Statement syntax) {
         return switch (syntax) {
             case Statement.ProgramQuery _,
                     Query _,

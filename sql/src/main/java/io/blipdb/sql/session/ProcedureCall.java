@@ -18,12 +18,14 @@ import io.blipdb.sql.parser.tree.EmbeddedStatement;
 import io.blipdb.sql.parser.tree.SchemaStatement;
 import io.blipdb.sql.session.plan.Plan;
 import io.blipdb.sql.session.plan.ResultDescription;
+import io.blipdb.sql.session.program.BufferedResultSet;
 import io.blipdb.sql.session.program.CallPosition;
 import io.blipdb.sql.session.program.CallResult;
 import io.blipdb.sql.session.program.ResultCollector;
 import io.blipdb.sql.session.program.StatementResult;
 import io.blipdb.sql.session.record.RecordedStatement;
 import io.blipdb.sql.session.state.SessionState;
+import io.blipdb.sql.session.state.SessionTransaction;
 import io.blipdb.sql.type.codec.CellSelection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +68,8 @@ final class ProcedureCall extends ForwardingClient {
 
     private final MemoryAccount rowMemory = new MemoryAccount();
 
+    private final MemoryAccount heldRowMemory = new MemoryAccount();
+
     /** A segment counts the stack by itself. */
     private final MemoryAccount stackMemory = new MemoryAccount();
 
@@ -94,6 +98,12 @@ final class ProcedureCall extends ForwardingClient {
 
     /** That segment, or null for the client's CALL. */
     private @Nullable CallStep conflictingSegment;
+
+    /** Present while the statements of that segment are repeated in an open transaction. */
+    private @Nullable HeldResultSets heldResultSets;
+
+    /** Present while {@link #collector} has the rows of a result set that is held. */
+    private @Nullable ResultDescription heldDescription;
 
     private int resumptionCount;
     private boolean isInterrupted;
@@ -150,13 +160,15 @@ final class ProcedureCall extends ForwardingClient {
 
     void releaseMemory() {
         rowMemory.reset();
+        heldRowMemory.reset();
         stackMemory.reset();
     }
 
     /** Continues after a segment, or after a standalone CALL that has evaluated its arguments. */
     void completeSegment(CallResult result, UpdateResult updateResult) {
-        result.resultSets().forEach(getDelegate()::sendResultSet);
-        countStep(result.resultSets().isEmpty());
+        result.resultSets()
+                .forEach(heldResultSets != null ? heldResultSets::addResultSet : getDelegate()::sendResultSet);
+        countStep(heldResultSets != null || result.resultSets().isEmpty());
         CallResult.Suspension suspension = result.suspension();
         if (suspension == null) {
             finishCall(result.error(), updateResult);
@@ -177,10 +189,15 @@ final class ProcedureCall extends ForwardingClient {
      * Executes the current segment again, one statement at a time, because only that tells which one has failed.
      *
      * @param cause the failure of the segment
+     * @param statementCount the number of the segment's statements that have used the transaction
      */
-    void repeatStepwise(Throwable cause) {
+    void repeatStepwise(Throwable cause, int statementCount) {
         repeatedStepCount = Failures.hasReason(cause, TransactionException.Reason.CONFLICT) ? 0 : -1;
         conflictingSegment = step;
+        SessionTransaction transaction = session.getState().getTransaction();
+        if (repeatedStepCount == 0 && !transaction.isAutocommitted()) {
+            heldResultSets = new HeldResultSets(transaction.getNumber(), statementCount);
+        }
         boolean hasTimedOut = Failures.hasReason(cause, TransactionException.Reason.LOCK_WAIT_TIMEOUT);
         sinceLockTimeout = hasTimedOut ? Stopwatch.createStarted() : null;
         scheduleStep(
@@ -226,6 +243,18 @@ final class ProcedureCall extends ForwardingClient {
         repeatedStepCount = -1;
         resumptionCount++;
         super.discardResultSet();
+        if (heldResultSets != null) {
+            heldResultSets.discardSteps(stepCount);
+        }
+        sendHeldResultSets();
+    }
+
+    private void sendHeldResultSets() {
+        if (heldResultSets != null) {
+            hiddenStepCount = Math.min(hiddenStepCount, heldResultSets.sendResultSets(getDelegate()));
+            heldResultSets = null;
+            heldRowMemory.reset();
+        }
     }
 
     /** Continues at {@code first}, the earliest of the last {@code stepCount} statements, which a replay has omitted. */
@@ -266,7 +295,10 @@ final class ProcedureCall extends ForwardingClient {
 
     @Override
     public void startResultSet(ResultDescription description) {
-        if (usage == EmbeddedStatement.Usage.STATEMENT) {
+        if (usage == EmbeddedStatement.Usage.STATEMENT && heldResultSets != null) {
+            heldDescription = description;
+            collector = new ResultCollector(description.getColumns().size(), usage, heldRowMemory::reserve);
+        } else if (usage == EmbeddedStatement.Usage.STATEMENT) {
             hasSentRows = true;
             super.startResultSet(description);
         } else {
@@ -302,6 +334,9 @@ final class ProcedureCall extends ForwardingClient {
     public void finishResultSet(boolean hasMoreResults) {
         if (collector == null) {
             super.finishResultSet(true);
+        } else if (heldDescription != null) {
+            requireNonNull(heldResultSets)
+                    .addResultSet(new BufferedResultSet(heldDescription, collector.getRows(), false));
         }
         completeStandalone(null);
     }
@@ -355,7 +390,9 @@ final class ProcedureCall extends ForwardingClient {
             conditions.removeIf(condition -> condition.number() == failure.number());
             conditions.add(failure);
         }
-        boolean hasRows = collector != null && (error == null || error.getCode() == ErrorCode.TOO_MANY_ROWS);
+        boolean hasRows = collector != null
+                && heldDescription == null
+                && (error == null || error.getCode() == ErrorCode.TOO_MANY_ROWS);
         var result = new StatementResult(
                 columns,
                 hasRows ? requireNonNull(collector).getRows() : List.of(),
@@ -399,6 +436,12 @@ final class ProcedureCall extends ForwardingClient {
 
     private void startStandalone(CallPosition position) {
         EmbeddedStatement statement = getNextStatement(position);
+        if (heldResultSets != null
+                && (CallSegment.isAlwaysStandalone(requireNonNull(statement.syntax()))
+                        || !heldResultSets.tryAddStatement(
+                                session.getState().getTransaction().getNumber()))) {
+            sendHeldResultSets();
+        }
         String planKey = position.stack().getTop().getPlanKey(statement);
         startStep(
                 new CallStep(position, requireNonNull(statement.syntax()), planKey),
@@ -433,6 +476,7 @@ final class ProcedureCall extends ForwardingClient {
                 ? EmbeddedStatement.Usage.STATEMENT
                 : getNextStatement(getPosition()).usage();
         collector = null;
+        heldDescription = null;
         columns = List.of();
         needsResolution = false;
         hasSentRows = false;
@@ -461,6 +505,9 @@ final class ProcedureCall extends ForwardingClient {
         if (repeatedStepCount >= 0) {
             repeatedStepCount++;
         }
+        if (heldResultSets != null) {
+            heldResultSets.countStep();
+        }
     }
 
     private void failCall(SqlException error) {
@@ -470,6 +517,7 @@ final class ProcedureCall extends ForwardingClient {
     }
 
     private void finishCall(@Nullable SqlException error, UpdateResult updateResult) {
+        sendHeldResultSets();
         session.getState().getTransaction().setAutocommitForced(false);
         if (error != null
                 && (error.getCode() == ErrorCode.TABLE_DEF_CHANGED

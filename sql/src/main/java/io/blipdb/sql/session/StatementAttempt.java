@@ -354,6 +354,12 @@ final class StatementAttempt implements ResultSink {
                 || (step != null && step.position().stack().hasHandlerFor(condition));
     }
 
+    /** See {@link CallSegment#getStatementCount}. */
+    int countSegmentStatements() {
+        CallSegment segment = findSegment();
+        return segment == null ? 0 : segment.getStatementCount();
+    }
+
     private @Nullable CallSegment findSegment() {
         ProgramRunner programs = context.findPrograms();
         return programs == null ? null : programs.findSegment();

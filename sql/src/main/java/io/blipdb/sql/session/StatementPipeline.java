@@ -159,7 +159,7 @@ final class StatementPipeline {
         if (repeatsStepwise) {
             // The repetition must find the conditions of the previous statement.
             session.getState().swapDiagnostics();
-            new CallReply(session, request, control).repeatStepwise(cause);
+            new CallReply(session, request, control).repeatStepwise(cause, attempt.countSegmentStatements());
             return null;
         }
         var failureReply = new FailureReply(session, request, attempt, commits, position);

@@ -49,6 +49,8 @@ final class RecordingClient implements Client {
     private volatile CompletableFuture<?> pinning = CompletableFuture.completedFuture(true);
     private volatile BiConsumer<Session, PendingCommit> commitListener = (_, _) -> {};
 
+    private volatile Consumer<List<List<String>>> resultSetListener = _ -> {};
+
     RecordingClient(SqlEngine engine) {
         session = engine.openSession(this);
         engine.registerSession(session);
@@ -146,9 +148,14 @@ final class RecordingClient implements Client {
 
     @Override
     public void finishResultSet(boolean hasMoreResults) {
+        resultSetListener.accept(rows);
         if (!hasMoreResults) {
             answer.complete(new TestResult(columns, List.copyOf(rows), UpdateResult.EMPTY));
         }
+    }
+
+    void setResultSetListener(Consumer<List<List<String>>> listener) {
+        resultSetListener = listener;
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.blipdb.sql.session.plan.PreparedStatement;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -66,6 +67,15 @@ public final class TestConnection implements AutoCloseable {
     /** Runs one or more statements, separated by semicolons, and returns the answer to the last. */
     public TestResult execute(String sql) {
         return awaitResult(submit(sql));
+    }
+
+    /** Runs {@code sql}, and returns the first value of each row of all its result sets. */
+    public List<String> queryAllResultSets(String sql) {
+        List<String> values = new CopyOnWriteArrayList<>();
+        client.setResultSetListener(rows -> rows.forEach(row -> values.add(row.getFirst())));
+        execute(sql);
+        client.setResultSetListener(_ -> {});
+        return values;
     }
 
     /** Starts {@code sql} without waiting for it, as a statement that blocks needs. */

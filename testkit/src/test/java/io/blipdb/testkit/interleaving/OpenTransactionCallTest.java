@@ -76,7 +76,6 @@ class OpenTransactionCallTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "call_with_result_set_stays_stepwise", message = "the error of COMMIT.*but was: 1213")
     void commitIgnoresLocalVariablesOfACallWithAResultSet() {
         cluster.executeStatement(other, """
                 CREATE PROCEDURE book() BEGIN
