@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a {@link LockHolder} by its transaction, its owner or its slot. The iteration order differs between nodes. */
@@ -49,6 +50,16 @@ final class HolderRegistry {
         }
     }
 
+    /** It needs no synchronization, but may then miss a holder that is being added, or test one that is being changed or removed. */
+    boolean mayHaveHolder(Predicate<LockHolder> predicate) {
+        for (LockHolder holder : holdersBySlot) {
+            if (holder != null && predicate.test(holder)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     LockHolder getHolder(int slot) {
         return requireNonNull(holdersBySlot[slot]);
     }
@@ -83,12 +94,14 @@ final class HolderRegistry {
     }
 
     void changeTransactionId(LockHolder holder, long newId) {
+        holder.detachSnapshot();
         holdersByTransactionId.remove(holder.transactionId * ID_MULTIPLIER);
         holder.transactionId = newId;
         holdersByTransactionId.put(newId * ID_MULTIPLIER, holder);
     }
 
     void removeHolder(LockHolder holder) {
+        holder.recordRemoval();
         holdersByTransactionId.remove(holder.transactionId * ID_MULTIPLIER);
         if (holder.isLatestAttempt) {
             latestAttemptsByOwnerId.remove(holder.identity.ownerId() * ID_MULTIPLIER);

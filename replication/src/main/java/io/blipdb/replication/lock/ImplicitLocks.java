@@ -34,6 +34,9 @@ final class ImplicitLocks {
 
     private final Map<RowKey, Entry> entries = new HashMap<>();
 
+    /** Spares the monitor while all transactions lock explicitly. */
+    private volatile boolean hasEntries;
+
     /** Returns false if another transaction has locked one of {@code keys}, and otherwise locks them with {@code locksKeys}. */
     boolean tryLockKeys(LockOwner owner, List<Lock> keys, boolean locksKeys) {
         List<RowKey> rowKeys = hashKeys(keys);
@@ -48,13 +51,23 @@ final class ImplicitLocks {
             for (int index = 0; index < lockCount; index++) {
                 addLock(owner, rowKeys.get(index), keys.get(index).mode());
             }
+            if (lockCount > 0) {
+                hasEntries = true;
+                owner.hasLockedImplicitly = true;
+            }
             return true;
         }
     }
 
     /** Passes the locks that conflict with {@code keys} to {@code converter}, unless they were passed before. */
-    synchronized void convertConflicting(LockOwner owner, List<Lock> keys, Converter converter) {
-        for (int index = 0; index < keys.size() && !entries.isEmpty(); index++) {
+    void convertConflicting(LockOwner owner, List<Lock> keys, Converter converter) {
+        if (!keys.isEmpty() && hasEntries) {
+            convertEntries(owner, keys, converter);
+        }
+    }
+
+    private synchronized void convertEntries(LockOwner owner, List<Lock> keys, Converter converter) {
+        for (int index = 0; index < keys.size(); index++) {
             Lock key = keys.get(index);
             Entry entry = entries.get(new RowKey(key.key()));
             if (entry != null && !entry.isExplicit && entry.conflictsWith(owner, key.mode())) {
@@ -103,11 +116,18 @@ final class ImplicitLocks {
         entry.holders.remove(owner);
         if (entry.holders.isEmpty()) {
             entries.remove(entry.key);
+            if (entries.isEmpty()) {
+                hasEntries = false;
+            }
         }
     }
 
-    synchronized void releaseAll(LockOwner owner) {
-        owner.implicitLocks.forEach(entry -> removeHolder(entry, owner));
-        owner.implicitLocks.clear();
+    void releaseAll(LockOwner owner) {
+        if (owner.hasLockedImplicitly) {
+            synchronized (this) {
+                owner.implicitLocks.forEach(entry -> removeHolder(entry, owner));
+                owner.implicitLocks.clear();
+            }
+        }
     }
 }

@@ -20,6 +20,8 @@ public final class LockCapacity {
     /** A flush copies the keys several times. */
     private static final long MAX_KEY_BYTES = 8 << 20;
 
+    private static final long MAX_OPTIONAL_KEY_BYTES = MAX_KEY_BYTES / 2;
+
     // A transaction within these two limits may use a reserve beyond the table's.
     private static final int SMALL_HOLDER_LOCK_COUNT = 100;
     private static final long SMALL_HOLDER_KEY_BYTES = 64 << 10;
@@ -39,7 +41,16 @@ public final class LockCapacity {
 
     /** Like {@link #hasRoom}, for locks that a transaction can omit. They leave half of the table to the others. */
     boolean hasRoomForOptionalLocks(@Nullable LockHolder holder, List<Lock> addedLocks) {
-        return hasRoomWithin(holder, addedLocks, MAX_OPTIONAL_LOCK_COUNT, MAX_KEY_BYTES / 2);
+        return hasRoomWithin(holder, addedLocks, MAX_OPTIONAL_LOCK_COUNT, MAX_OPTIONAL_KEY_BYTES);
+    }
+
+    /**
+     * Returns true only if {@link #hasRoomForOptionalLocks} is true for any holder. It needs no synchronization, since the usage
+     * may change anyway before a request is applied.
+     */
+    boolean hasRoomWithoutReserve(List<Lock> addedLocks) {
+        return lockCount + addedLocks.size() <= MAX_OPTIONAL_LOCK_COUNT
+                && keyBytes + computeKeyBytes(addedLocks) <= MAX_OPTIONAL_KEY_BYTES;
     }
 
     /** Returns what the table takes for {@code requestedLocks}. Without room, those are whole keyspaces instead of keys. */

@@ -69,6 +69,9 @@ final class LockHolder {
     private boolean hasEscrows;
     private LockIndex ranges = LockIndex.EMPTY;
 
+    /** Only the holders of this node's transactions have one. */
+    private @Nullable HolderSnapshot snapshot;
+
     LockHolder(long transactionId, int memberId, OwnerIdentity identity) {
         this.transactionId = transactionId;
         this.memberId = memberId;
@@ -187,7 +190,33 @@ final class LockHolder {
         return null;
     }
 
+    /** Returns a snapshot that replaces the previous one. */
+    HolderSnapshot createSnapshot() {
+        invalidateSnapshot();
+        snapshot = new HolderSnapshot(getLocks());
+        return snapshot;
+    }
+
+    /** The holder passes to another transaction. */
+    void detachSnapshot() {
+        invalidateSnapshot();
+        snapshot = null;
+    }
+
+    void recordRemoval() {
+        if (snapshot != null) {
+            snapshot.markRemoved();
+        }
+    }
+
+    private void invalidateSnapshot() {
+        if (snapshot != null) {
+            snapshot.markOutdated();
+        }
+    }
+
     void addLock(Lock lock) {
+        invalidateSnapshot();
         if (lockCount == locks.length) {
             locks = Arrays.copyOf(locks, Math.max(INITIAL_CAPACITY, 2 * lockCount));
             tags = Arrays.copyOf(tags, locks.length);
@@ -202,6 +231,7 @@ final class LockHolder {
     }
 
     void clearLocks() {
+        invalidateSnapshot();
         locks = NO_LOCKS;
         tags = NO_TAGS;
         lockCount = 0;

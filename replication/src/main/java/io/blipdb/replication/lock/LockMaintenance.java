@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Ends the locks that no transaction of this node will: those of failed holders, of sessions that nobody has taken over, and of
- * an earlier process. The monitor of the {@link LockManager} guards it.
+ * an earlier process. The monitor of the {@link LockManager} guards it, apart from {@link #keepLocksForTakeover}.
  */
 final class LockMaintenance {
     private final int memberId;
@@ -21,6 +23,9 @@ final class LockMaintenance {
 
     /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
     private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
+
+    /** The next tick adds them to {@code movingOwners}. */
+    private final Queue<LockOwner> newMovingOwners = new ConcurrentLinkedQueue<>();
 
     private long nextOrphanSearchNanos;
 
@@ -38,7 +43,7 @@ final class LockMaintenance {
     }
 
     void keepLocksForTakeover(LockOwner owner) {
-        movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
+        newMovingOwners.add(owner);
     }
 
     /** Runs while the node is in the primary component. For {@code awaitsStatements}, see {@link SingleStatementWaits}. */
@@ -48,6 +53,9 @@ final class LockMaintenance {
             boolean hasQueuedOwner,
             boolean awaitsStatements,
             CompletionBatch completions) {
+        for (LockOwner owner; (owner = newMovingOwners.poll()) != null; ) {
+            movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
+        }
         takeoverTimer.advanceClock(nowNanos);
         // The sessions of an evicted member cannot move here before this node's cluster version starts.
         monitor.recordProgress(
@@ -63,7 +71,7 @@ final class LockMaintenance {
             if (!takeoverTimer.hasExpired(entry.getValue()) && !table.isSuperseded(entry.getKey().id)) {
                 continue;
             }
-            if (!entry.getKey().isEnded) {
+            synchronized (entry.getKey()) {
                 requests.endTransaction(entry.getKey(), true, completions);
             }
             entries.remove();
@@ -81,25 +89,33 @@ final class LockMaintenance {
         }
         if (nowNanos - nextOrphanSearchNanos >= 0) {
             nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
-            table.readTable(this::listOrphanCommands).forEach(requests::sendMaintenanceCommand);
+            // Under load a traversal takes milliseconds, for which the applier would wait.
+            if (table.mayHaveHolder(this::isOrphan)) {
+                table.readTable(this::listOrphanCommands).forEach(requests::sendMaintenanceCommand);
+            }
         }
+    }
+
+    private boolean isOrphan(LockHolder holder) {
+        return holder.memberId == memberId
+                ? requests.findOwner(holder.transactionId) == null
+                : monitor.hasExpired(holder.memberId);
     }
 
     private List<LockCommand> listOrphanCommands(LockTable current) {
         List<LockCommand> commands = new ArrayList<>();
         for (LockHolder holder : current.getHolders()) {
+            if (!isOrphan(holder)) {
+                continue;
+            }
             if (holder.memberId != memberId) {
-                if (monitor.hasExpired(holder.memberId)) {
-                    commands.add(new LockCommand.Revoke(
-                            holder.transactionId, holder.grantSeqno, LockCommand.Revoke.Scope.HOLDER));
-                }
-            } else if (!requests.hasOwner(holder.transactionId)) {
-                // A routed session of the earlier process may still be moving.
-                if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
-                    commands.add(new LockCommand.Release(holder.transactionId, 0));
-                } else if (holder.queuedRequest != null) {
-                    commands.add(new LockCommand.CancelWait(holder.transactionId));
-                }
+                commands.add(new LockCommand.Revoke(
+                        holder.transactionId, holder.grantSeqno, LockCommand.Revoke.Scope.HOLDER));
+            } else if (!holder.hasMovableLocks() || takeoverTimer.hasExpired(0)) {
+                commands.add(new LockCommand.Release(holder.transactionId, 0));
+            } else if (holder.queuedRequest != null) {
+                // A routed session of the earlier process may still be moving, so its locks stay.
+                commands.add(new LockCommand.CancelWait(holder.transactionId));
             }
         }
         return commands;

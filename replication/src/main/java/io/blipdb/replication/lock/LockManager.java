@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's locks: its copy of the {@link LockTable}, which the applier drives, and the requests of its transactions.
  * A future of a request completes once the snapshot with its answer is published, so it also serves as a read barrier.
- * The applier changes the table without this object's monitor, which is taken once when a batch is published.
- * Thread-safe.
+ *
+ * <p>Thread-safe. A statement takes only the monitor of its {@link LockOwner}, because a preempted holder of a shared one would
+ * stop every event loop. This object's monitor guards the maintenance. It and that of the {@link ImplicitLocks} precede an owner's.
  */
 public final class LockManager {
     /** Whether a transaction can lock a key without a wait, as far as this node knows. */
@@ -123,7 +124,7 @@ public final class LockManager {
             return null;
         }
         if (owner.hasSentCommand && (locks.isEmpty() || table.isHeld(owner, locks.getFirst()))) {
-            synchronized (this) {
+            synchronized (owner) {
                 if (table.areHeld(owner, locks)) {
                     requests.recordGrant(owner, purpose);
                     return null;
@@ -188,7 +189,7 @@ public final class LockManager {
             return false;
         }
         // The monitor keeps an update lock from expiring meanwhile.
-        synchronized (this) {
+        synchronized (owner) {
             boolean holdsClaim = false;
             for (Lock claim : claims) {
                 if (table.isHeld(owner, claim)) {
@@ -208,7 +209,7 @@ public final class LockManager {
     /** Requests {@code locks} without a wait. A copy does so after its takeover. */
     public void requestWeakLocks(LockOwner owner, List<Lock> locks, LockPurpose purpose) {
         if (!locks.isEmpty() || owner.hasUngrantedWeakLocks()) {
-            synchronized (this) {
+            synchronized (owner) {
                 owner.weakLocks.addLocks(locks, purpose);
                 requests.requestWeakLocks(owner, false);
             }
@@ -220,9 +221,11 @@ public final class LockManager {
      * Precedes a commit, which makes an unsent weak request needless. Returns whether the commit has to wait, since another
      * transaction is known to hold or await one of the weak locks.
      */
-    public synchronized boolean dropWeakRequest(LockOwner owner) {
-        requests.withdrawWeakRequest(owner);
-        return owner.weakLocks.isBlocked() || owner.weakLocks.hasLock(lock -> table.isBlocked(owner, lock));
+    public boolean dropWeakRequest(LockOwner owner) {
+        synchronized (owner) {
+            requests.withdrawWeakRequest(owner);
+            return owner.weakLocks.isBlocked() || owner.weakLocks.hasLock(lock -> table.isBlocked(owner, lock));
+        }
     }
 
     /** Queues for the ungranted weak locks of {@code owner}. */
@@ -238,7 +241,7 @@ public final class LockManager {
     /** Returns whether {@code owner} has an implicit or explicit lock, or a request whose grant may precede its cancellation. */
     public boolean mayHoldAnyLock(LockOwner owner) {
         if (owner.hasSentCommand) {
-            synchronized (this) {
+            synchronized (owner) {
                 if (owner.pendingCommandCount > 0) {
                     return true;
                 }
@@ -292,7 +295,7 @@ public final class LockManager {
         }
         recordRelease(owner, releasedLocks);
         List<Lock> heldLocks = locks.stream()
-                .filter(lock -> mayGetGrant || table.isGranted(owner.id, lock))
+                .filter(lock -> mayGetGrant || table.isGranted(owner, lock))
                 .toList();
         while (!heldLocks.isEmpty()) {
             var _ = releaseLocks(owner, heldLocks);
@@ -321,7 +324,7 @@ public final class LockManager {
             return false;
         }
         boolean mayGetGrant;
-        synchronized (this) {
+        synchronized (owner) {
             boolean isBlocked = owner.weakLocks.isBlocked();
             requests.removeWeakLocks(owner, isUnused);
             mayGetGrant = isBlocked || owner.pendingCommandCount > 0;
@@ -333,7 +336,7 @@ public final class LockManager {
     /** Releases the locks of {@code owner} in {@code keyspaceIds} without a wait. */
     public void releaseKeyspaceLocks(LockOwner owner, Collection<Integer> keyspaceIds) {
         List<Lock> locks;
-        synchronized (this) {
+        synchronized (owner) {
             locks = new ArrayList<>(owner.weakLocks.listLocks());
         }
         locks.addAll(table.listHeldLocks(owner));
@@ -344,7 +347,7 @@ public final class LockManager {
     /** See {@link io.blipdb.replication.LockOwnership#tryReleaseWeakLocks}. */
     public boolean tryReleaseWeakLocks(LockOwner owner, Set<Integer> keyspaceIds) {
         List<Lock> locks;
-        synchronized (this) {
+        synchronized (owner) {
             locks = new ArrayList<>(owner.weakLocks.listAllLocks());
         }
         locks.removeIf(lock -> !keyspaceIds.contains(lock.keyspaceId()));
@@ -376,7 +379,7 @@ public final class LockManager {
     /** Returns whether {@code owner} has a weak lock in {@code keyspaceId}, or an explicit one with no release pending. */
     public boolean holdsLockInKeyspace(LockOwner owner, int keyspaceId) {
         if (owner.hasUngrantedWeakLocks()) {
-            synchronized (this) {
+            synchronized (owner) {
                 if (owner.weakLocks.hasLock(lock -> lock.keyspaceId() == keyspaceId)) {
                     return true;
                 }
@@ -433,9 +436,7 @@ public final class LockManager {
     /** Precedes the end of a transaction without a writeset. Returns whether it has to {@link #releaseAllLocks}. */
     public boolean prepareRelease(LockOwner owner) {
         boolean mayGetGrant = removeWeakLocks(owner, _ -> true);
-        return mayGetGrant
-                || owner.holdsAcknowledgedLocks
-                || (owner.hasSentCommand && table.hasHolder(owner.id, _ -> true));
+        return mayGetGrant || owner.holdsAcknowledgedLocks || (owner.hasSentCommand && table.isHolder(owner));
     }
 
     /** The future fails if the locks were revoked before. The caller then calls {@link #endTransaction}. */
@@ -447,7 +448,7 @@ public final class LockManager {
 
     /**
      * Fails the current request of {@code owner} with a {@link RestartStatementException} if it is in a queue while {@code
-     * condition} holds. Each tick tests that under the monitor.
+     * condition} holds. Each tick tests that under the monitor of {@code owner}.
      */
     public void restartWaitWhen(LockOwner owner, BooleanSupplier condition) {
         LockOwner.Wait wait = owner.wait;
@@ -468,13 +469,16 @@ public final class LockManager {
         // Afterwards no other transaction can make a lock of this one explicit.
         implicitLocks.releaseAll(owner);
         if (owner.hasSentCommand) {
-            synchronized (this) {
-                boolean isInTable = table.hasHolder(owner.id, _ -> true);
-                if (owner.isMoving && (isInTable || owner.pendingCommandCount > 0) && !owner.isEnded) {
-                    maintenance.keepLocksForTakeover(owner);
-                } else if (!owner.isEnded) {
+            boolean keepsLocks;
+            synchronized (owner) {
+                boolean isInTable = table.isHolder(owner);
+                keepsLocks = owner.isMoving && (isInTable || owner.pendingCommandCount > 0) && !owner.isEnded;
+                if (!keepsLocks) {
                     requests.endTransaction(owner, isInTable, completions);
                 }
+            }
+            if (keepsLocks) {
+                maintenance.keepLocksForTakeover(owner);
             }
             outbox.flushCommands();
         }
@@ -489,9 +493,19 @@ public final class LockManager {
                 message.originId(),
                 message.seqno(),
                 new ConflictSearch(window)::hasConflict);
+        if (message.originId() == memberId) {
+            commands.forEach(command -> replaceHolderSnapshot(command.transactionId()));
+        }
         if (entry != null) {
             appliedCommands.addAll(commands);
             outbox.onEntryEnded();
+        }
+    }
+
+    private void replaceHolderSnapshot(long transactionId) {
+        LockOwner owner = requests.findOwner(transactionId);
+        if (owner != null) {
+            owner.holderSnapshot = sharedTable.createHolderSnapshot(transactionId);
         }
     }
 
@@ -541,11 +555,12 @@ public final class LockManager {
         if (appliedCommands.isEmpty() && events.isEmpty()) {
             return _ -> outbox.flushCommands();
         }
-        Consumer<CompletionBatch> dispatch = takeEvents();
+        List<LockCommand> endedCommands = List.copyOf(appliedCommands);
+        List<LockEvent> takenEvents = List.copyOf(events);
+        appliedCommands.clear();
+        events.clear();
         return completions -> {
-            synchronized (this) {
-                dispatch.accept(completions);
-            }
+            requests.dispatchResults(endedCommands, takenEvents, completions);
             outbox.flushCommands();
         };
     }
@@ -556,11 +571,15 @@ public final class LockManager {
     }
 
     /** Replaces the table at a start or after a full copy. The open transactions lose their explicit locks. */
-    public synchronized void installTable(byte[] encodedTable) {
+    public void installTable(byte[] encodedTable) {
         LockTable restored = createTable();
         LockTableFormat.restoreTable(restored, encodedTable);
-        sharedTable.replaceTable(restored);
-        requests.handleNewTable();
+        try (var completions = new CompletionBatch()) {
+            synchronized (this) {
+                sharedTable.replaceTable(restored);
+                requests.handleNewTable(completions);
+            }
+        }
     }
 
     /** Selects the rules of the table. It follows each replacement of the table, and each change of the version. */
@@ -601,13 +620,15 @@ public final class LockManager {
         boolean isPrimary =
                 appliedState.isInPrimaryComponent() && appliedState.getClusterVersion() >= VersionRange.VERSION_5;
         changeRequests(completions -> {
-            if (!isPrimary) {
-                requests.failAll(completions);
-            }
-            boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
-            statementWaits.completeEndedWaits(nowNanos, completions);
-            if (isPrimary) {
-                maintenance.onTick(nowNanos, appliedState, hasQueuedOwner, statementWaits.hasWaits(), completions);
+            synchronized (this) {
+                if (!isPrimary) {
+                    requests.failAll(completions);
+                }
+                boolean hasQueuedOwner = requests.expireWaits(nowNanos, completions);
+                statementWaits.completeEndedWaits(nowNanos, completions);
+                if (isPrimary) {
+                    maintenance.onTick(nowNanos, appliedState, hasQueuedOwner, statementWaits.hasWaits(), completions);
+                }
             }
         });
         if (isPrimary) {
@@ -642,25 +663,15 @@ public final class LockManager {
             return CompletableFuture.<@Nullable Void>failedFuture(new TransactionException(
                     Reason.LOCK_LOST, "The copy of a transaction needs a lock that the original does not hold"));
         }
-        CompletableFuture<@Nullable Void> answer;
-        synchronized (this) {
-            implicitLocks.convertConflicting(owner, keys, (holder, lock) -> {
-                // The writeset of a committing holder precedes the request in the log.
-                if (!holder.isCommitting) {
-                    requests.publishLocks(holder, List.of(lock));
-                }
-            });
-            answer = requests.sendRequest(owner, requestFactory, purpose, timeoutNanos);
-        }
+        implicitLocks.convertConflicting(owner, keys, requests::publishLock);
+        CompletableFuture<@Nullable Void> answer = requests.sendRequest(owner, requestFactory, purpose, timeoutNanos);
         outbox.flushCommands();
         return answer;
     }
 
     private void changeRequests(Consumer<CompletionBatch> change) {
         try (var completions = new CompletionBatch()) {
-            synchronized (this) {
-                change.accept(completions);
-            }
+            change.accept(completions);
             outbox.flushCommands();
         }
     }
@@ -677,18 +688,5 @@ public final class LockManager {
         if (holderMemberId == memberId) {
             events.add(event);
         }
-    }
-
-    /** The result runs under the monitor. */
-    private Consumer<CompletionBatch> takeEvents() {
-        List<LockCommand> endedCommands = List.copyOf(appliedCommands);
-        List<LockEvent> takenEvents = List.copyOf(events);
-        appliedCommands.clear();
-        events.clear();
-        return completions -> {
-            endedCommands.forEach(requests::recordCommandEnd);
-            takenEvents.forEach(requests::handleEvent);
-            requests.dispatchAnswers(completions);
-        };
     }
 }

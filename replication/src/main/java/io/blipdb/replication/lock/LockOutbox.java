@@ -10,10 +10,14 @@ import io.blipdb.replication.metrics.TimedBroadcast;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * lags stops requesting locks, which it would hold against everyone until it has caught up.
  *
  * <p>Under load, a weak request also stays for a round, less the time that takes it to the sequencer, so it is still ordered
- * within one round. Meanwhile its transaction can merge or drop it. Thread-safe.
+ * within one round. Meanwhile its transaction can merge or drop it.
+ *
+ * <p>Thread-safe, and no caller waits for the thread that is sending. The calls for one transaction are not concurrent.
  */
 public final class LockOutbox {
     /** With fewer entries in flight, a command is sent at once. */
@@ -57,14 +63,22 @@ public final class LockOutbox {
     private final Ticker ticker;
     private final RoundSampler rounds;
 
-    /** When each entry in flight was sent. */
+    private final Queue<LockCommand> queuedCommands = new ConcurrentLinkedQueue<>();
+
+    /** The entries that the group had no room for. They precede the {@link #queuedCommands}. */
+    private final Queue<Entry> deferredEntries = new ConcurrentLinkedQueue<>();
+
+    /** By transaction id. Each follows the {@link #queuedCommands} of its transaction, and moves there atomically. */
+    private final ConcurrentMap<Long, WeakRequest> weakRequests = new ConcurrentHashMap<>();
+
+    /** The calls of {@link #flushCommands} that are not yet served. The one that raises it from 0 is the sender until it is 0 again. */
+    private final AtomicInteger flushRequestCount = new AtomicInteger();
+
+    /** The entries that have ended, but are still in {@link #sendTimesNanos}. */
+    private final AtomicInteger endedEntryCount = new AtomicInteger();
+
+    /** When each entry in flight was sent. Only the sender uses it. */
     private final Deque<Long> sendTimesNanos = new ArrayDeque<>();
-
-    /** By transaction id. Each follows the {@link #queuedCommands} of its transaction. */
-    private final Map<Long, WeakRequest> weakRequests = new LinkedHashMap<>();
-
-    private List<LockCommand> queuedCommands = new ArrayList<>();
-    private boolean isSending;
 
     LockOutbox(Group group, Ticker ticker) {
         this.group = group;
@@ -76,74 +90,94 @@ public final class LockOutbox {
         return rounds;
     }
 
-    synchronized void addCommand(LockCommand command) {
-        WeakRequest earlier = removeWeakRequest(command.transactionId());
-        if (earlier != null) {
-            queuedCommands.add(earlier.command());
-        }
+    void addCommand(LockCommand command) {
+        queueWeakRequest(command.transactionId(), _ -> true);
         queuedCommands.add(command);
     }
 
     /** The transaction has no other one in the outbox. */
-    synchronized void addWeakRequest(WeakRequest request) {
+    void addWeakRequest(WeakRequest request) {
         weakRequests.put(request.command().transactionId(), request);
     }
 
     /** Returns null if the transaction has no weak request that can still be withheld. */
-    synchronized @Nullable WeakRequest removeWeakRequest(long transactionId) {
-        return weakRequests.isEmpty() ? null : weakRequests.remove(transactionId);
+    @Nullable
+    WeakRequest removeWeakRequest(long transactionId) {
+        return weakRequests.remove(transactionId);
     }
 
-    synchronized void onEntryEnded() {
-        sendTimesNanos.remove();
+    void onEntryEnded() {
+        endedEntryCount.incrementAndGet();
     }
 
     /** Keeps the commands of an entry that the group had no room for. */
-    synchronized void onEntryDeferred(Entry entry) {
+    void onEntryDeferred(Entry entry) {
+        deferredEntries.add(entry);
         onEntryEnded();
-        queuedCommands.addAll(0, entry.commands);
     }
 
-    /** Sends what is due. The caller holds no monitor, since waking the group's thread is a system call. */
+    /** Sends what is due, or leaves that to the current sender. The caller holds no monitor, since waking the group's thread is a system call. */
     void flushCommands() {
-        for (List<Entry> due = takeDueEntries(false); !due.isEmpty(); due = takeDueEntries(true)) {
-            for (Entry entry : due) {
-                group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
-            }
+        if (!hasCommands() || flushRequestCount.getAndIncrement() > 0) {
+            return;
+        }
+        for (int requestCount = 1; requestCount > 0; requestCount = flushRequestCount.addAndGet(-requestCount)) {
+            sendDueEntries();
         }
     }
 
-    /** One thread sends at a time: from when this returns entries until it returns none to that {@code isSender}. */
-    private synchronized List<Entry> takeDueEntries(boolean isSender) {
-        if (isSending && !isSender) {
-            return List.of();
+    private boolean hasCommands() {
+        return !queuedCommands.isEmpty() || !weakRequests.isEmpty() || !deferredEntries.isEmpty();
+    }
+
+    private void sendDueEntries() {
+        for (int count = endedEntryCount.getAndSet(0); count > 0; count--) {
+            sendTimesNanos.remove();
         }
-        isSending = false;
-        if (!queuedCommands.isEmpty() || !weakRequests.isEmpty()) {
-            long nowNanos = ticker.read();
-            if (isDue(nowNanos)) {
-                queueDueWeakRequests(nowNanos);
-                isSending = !queuedCommands.isEmpty();
-            }
+        long nowNanos = ticker.read();
+        if (!isDue(nowNanos)) {
+            return;
         }
-        if (!isSending) {
-            return List.of();
+        queueDueWeakRequests(nowNanos);
+        List<LockCommand> commands = takeCommands();
+        if (commands.isEmpty()) {
+            return;
         }
-        List<Entry> due = partitionCommands(queuedCommands);
-        queuedCommands = new ArrayList<>();
-        for (Entry entry : due) {
+        for (Entry entry : partitionCommands(commands)) {
             entry.broadcastNanos = ticker.read();
             sendTimesNanos.add(entry.broadcastNanos);
+            group.broadcast(LockEntryFormat.encodeEntry(entry.commands), entry);
         }
-        return due;
+    }
+
+    private List<LockCommand> takeCommands() {
+        List<LockCommand> commands = new ArrayList<>();
+        for (Entry entry; (entry = deferredEntries.poll()) != null; ) {
+            commands.addAll(entry.commands);
+        }
+        for (LockCommand command; (command = queuedCommands.poll()) != null; ) {
+            commands.add(command);
+        }
+        return commands;
     }
 
     private void queueDueWeakRequests(long nowNanos) {
+        if (weakRequests.isEmpty()) {
+            return;
+        }
         long delayNanos = sendTimesNanos.size() < MIN_BATCHING_ENTRY_COUNT ? 0 : computeWeakDelayNanos(nowNanos);
-        weakRequests
-                .values()
-                .removeIf(request ->
-                        nowNanos - request.queuedNanos() >= delayNanos && queuedCommands.add(request.command()));
+        Predicate<WeakRequest> isDue = request -> nowNanos - request.queuedNanos() >= delayNanos;
+        weakRequests.forEach((transactionId, request) -> {
+            if (isDue.test(request)) {
+                queueWeakRequest(transactionId, isDue);
+            }
+        });
+    }
+
+    private void queueWeakRequest(long transactionId, Predicate<WeakRequest> condition) {
+        weakRequests.computeIfPresent(
+                transactionId,
+                (_, request) -> condition.test(request) && queuedCommands.add(request.command()) ? null : request);
     }
 
     /** A round takes at least as long as the oldest entry has been in flight, and half of that flight leads to the sequencer. */

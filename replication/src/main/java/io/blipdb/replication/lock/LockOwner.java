@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The lock state of one transaction of this node. The monitor of the {@link LockManager} guards it. */
+/** The lock state of one transaction of this node. Its own monitor guards it, and no thread holds those of two owners. */
 public final class LockOwner {
     /** A request, from when it is sent until its transaction is told the result. */
     static final class Wait {
@@ -45,11 +45,17 @@ public final class LockOwner {
     /** The monitor of the {@link ImplicitLocks} guards it. */
     final List<ImplicitLocks.Entry> implicitLocks = new ArrayList<>();
 
+    /** Whether {@link #implicitLocks} has ever had an entry. */
+    volatile boolean hasLockedImplicitly;
+
     final WeakLocks weakLocks = new WeakLocks();
 
     OwnerIdentity identity = OwnerIdentity.NONE;
 
     volatile @Nullable Wait wait;
+
+    /** The table's writer replaces it after each entry with a command of this transaction. */
+    volatile @Nullable HolderSnapshot holderSnapshot;
 
     /** The commands that were sent and are not yet applied. */
     int pendingCommandCount;

@@ -13,24 +13,35 @@ import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.snapshot.Waiter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commands and waits of this node's transactions, from their sending to their answer or timeout. The monitor of the
- * {@link LockManager} guards it.
+ * The commands and waits of this node's transactions, from their sending to their answer or timeout. Thread-safe.
+ * Each change of a {@link LockOwner} is atomic under its monitor, which the caller holds where a method says so.
  */
 final class LockRequests {
     /** A transaction that has only read a key, and may never write it, keeps it from the writers for this long. */
     private static final long MAX_UPDATE_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** What one batch of the log holds for one transaction. */
+    private record Results(List<LockCommand> endedCommands, List<LockEvent> events) {
+        Results() {
+            this(new ArrayList<>(1), new ArrayList<>(1));
+        }
+    }
 
     private final LockOutbox outbox;
     private final Counters counters;
@@ -40,17 +51,18 @@ final class LockRequests {
     private final long lateGrantAgeNanos;
 
     /** The transactions that have sent a command, by id, until they have ended and their commands are applied. */
-    private final Map<Long, LockOwner> owners = new LinkedHashMap<>();
+    private final Map<Long, LockOwner> owners = new ConcurrentHashMap<>();
 
     /** Includes those that are in a queue or hold an update lock. */
-    private final Set<LockOwner> timedOwners = new LinkedHashSet<>();
+    private final Set<LockOwner> timedOwners = new ConcurrentSkipListSet<>(Comparator.comparingLong(LockOwner::getId));
 
-    private final List<LockOwner> answeredOwners = new ArrayList<>();
-    private long lastRequestId;
+    private final AtomicLong lastRequestId = new AtomicLong();
+
+    /** Only the ticks use it, one at a time. */
     private long lastTickNanos;
 
     /** The commands in flight that belong to none of {@code owners}. */
-    private int pendingMaintenanceCount;
+    private final AtomicInteger pendingMaintenanceCount = new AtomicInteger();
 
     LockRequests(LockOutbox outbox, Counters counters, Duration evictionTimeout, Ticker ticker) {
         this.lateGrantAgeNanos = evictionTimeout.toNanos() / 2;
@@ -60,51 +72,56 @@ final class LockRequests {
         this.lastTickNanos = ticker.read();
     }
 
-    boolean hasOwner(long transactionId) {
-        return owners.containsKey(transactionId);
+    @Nullable
+    LockOwner findOwner(long transactionId) {
+        return owners.get(transactionId);
     }
 
     boolean hasPendingMaintenance() {
-        return pendingMaintenanceCount > 0;
+        return pendingMaintenanceCount.get() > 0;
     }
 
     void sendMaintenanceCommand(LockCommand command) {
-        pendingMaintenanceCount++;
+        pendingMaintenanceCount.incrementAndGet();
         outbox.addCommand(command);
     }
 
     CompletableFuture<@Nullable Void> sendRequest(
             LockOwner owner, LongFunction<LockCommand.Request> requestFactory, LockPurpose purpose, long timeoutNanos) {
-        TransactionException lockLoss = owner.lockLoss;
-        if (lockLoss != null) {
-            return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
-        }
-        counters.increment(Counter.CLUSTER_LOCK_REQUESTS);
-        var wait =
-                new Wait(requestFactory, new Waiter(outbox.getRounds().observeRequest(owner)), purpose, timeoutNanos);
-        owner.wait = wait;
-        sendAwaitedRequest(owner, wait);
-
-        return wait.waiter.future();
-    }
-
-    /** Makes locks explicit that the transaction already has on this node. It is not told whether that succeeds. */
-    void publishLocks(LockOwner owner, List<Lock> locks) {
-        if (!owner.isEnded) {
-            owner.updateLockNanos = null;
-            sendCommand(
-                    owner,
-                    new LockCommand.TryAcquire(owner.id, 0, owner.identity, locks.size(), Long.MAX_VALUE, locks));
+        synchronized (owner) {
+            TransactionException lockLoss = owner.lockLoss;
+            if (lockLoss != null) {
+                return CompletableFuture.<@Nullable Void>failedFuture(lockLoss);
+            }
+            counters.increment(Counter.CLUSTER_LOCK_REQUESTS);
+            var wait = new Wait(
+                    requestFactory, new Waiter(outbox.getRounds().observeRequest(owner)), purpose, timeoutNanos);
+            owner.wait = wait;
+            sendAwaitedRequest(owner, wait);
+            return wait.waiter.future();
         }
     }
 
-    /** Requests the weak locks that have no request, or all of them with {@code repeatsRequests}. Nobody awaits the answer. */
+    /** Makes a lock explicit that the transaction already has on this node. It is not told whether that succeeds. */
+    void publishLock(LockOwner owner, Lock lock) {
+        synchronized (owner) {
+            // The writeset of a committing holder precedes the conflicting request in the log.
+            if (!owner.isEnded && !owner.isCommitting) {
+                owner.updateLockNanos = null;
+                sendCommand(
+                        owner,
+                        new LockCommand.TryAcquire(owner.id, 0, owner.identity, 1, Long.MAX_VALUE, List.of(lock)));
+            }
+        }
+    }
+
+    /** Requests the weak locks that have no request, or all of them with {@code repeatsRequests}. Nobody awaits the answer. Needs the monitor. */
     void requestWeakLocks(LockOwner owner, boolean repeatsRequests) {
         if (owner.weakLocks.isEmpty() || owner.isCopy || owner.isCommitting || owner.isEnded) {
             return;
         }
         LockOutbox.WeakRequest earlier = withdrawWeakRequest(owner);
-        long requestId = ++lastRequestId;
+        long requestId = lastRequestId.incrementAndGet();
         List<Lock> locks = owner.weakLocks.assignLocks(requestId, repeatsRequests);
         if (!locks.isEmpty()) {
             var request = new LockCommand.Acquire(owner.id, requestId, owner.identity, false, locks);
@@ -116,7 +133,7 @@ final class LockRequests {
         }
     }
 
-    /** Takes the weak request of {@code owner} out of the outbox, and returns it, or null if there is none. */
+    /** Takes the weak request of {@code owner} out of the outbox, and returns it, or null if there is none. Needs the monitor. */
     @CanIgnoreReturnValue
     LockOutbox.@Nullable WeakRequest withdrawWeakRequest(LockOwner owner) {
         LockOutbox.WeakRequest request = owner.pendingCommandCount == 0 ? null : outbox.removeWeakRequest(owner.id);
@@ -128,13 +145,14 @@ final class LockRequests {
         return request;
     }
 
-    /** Forgets the ungranted weak locks that match {@code isUnused}. A request in flight may still get them. */
+    /** Forgets the ungranted weak locks that match {@code isUnused}. A request in flight may still get them. Needs the monitor. */
     void removeWeakLocks(LockOwner owner, Predicate<Lock> isUnused) {
         if (owner.weakLocks.removeLocks(isUnused) && withdrawWeakRequest(owner) != null) {
             requestWeakLocks(owner, false);
         }
     }
 
+    /** Needs the monitor. */
     void recordGrant(LockOwner owner, LockPurpose purpose) {
         owner.updateLockNanos = null;
         if (purpose == LockPurpose.EXCLUSION) {
@@ -146,11 +164,19 @@ final class LockRequests {
     }
 
     void cancelWait(LockOwner owner, CompletionBatch completions) {
-        failWait(owner, new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The lock wait was cancelled"), completions);
+        synchronized (owner) {
+            failWait(
+                    owner,
+                    new TransactionException(Reason.LOCK_WAIT_TIMEOUT, "The lock wait was cancelled"),
+                    completions);
+        }
     }
 
-    /** {@code isInTable} was determined after the commands that have ended. */
+    /** Needs the monitor, under which {@code isInTable} was determined unless it is true. A second call has no effect. */
     void endTransaction(LockOwner owner, boolean isInTable, CompletionBatch completions) {
+        if (owner.isEnded) {
+            return;
+        }
         if (!owner.weakLocks.isEmpty()) {
             withdrawWeakRequest(owner);
             owner.weakLocks.clear();
@@ -167,14 +193,37 @@ final class LockRequests {
         owner.updateLockNanos = null;
     }
 
-    /** {@code command} of this node was applied, or its broadcast has failed. */
-    void recordCommandEnd(LockCommand command) {
-        LockOwner owner = owners.get(command.transactionId());
-        if (owner == null) {
-            pendingMaintenanceCount--;
-            return;
+    /** Tells the transactions the {@code events} of a published batch, in which this node had {@code endedCommands}. */
+    void dispatchResults(List<LockCommand> endedCommands, List<LockEvent> events, CompletionBatch completions) {
+        Map<Long, Results> resultsByTransactionId = LinkedHashMap.newLinkedHashMap(events.size());
+        for (LockEvent event : events) {
+            resultsByTransactionId
+                    .computeIfAbsent(event.transactionId(), _ -> new Results())
+                    .events()
+                    .add(event);
         }
+        for (LockCommand command : endedCommands) {
+            resultsByTransactionId
+                    .computeIfAbsent(command.transactionId(), _ -> new Results())
+                    .endedCommands()
+                    .add(command);
+        }
+        resultsByTransactionId.forEach((transactionId, results) -> {
+            LockOwner owner = owners.get(transactionId);
+            if (owner == null) {
+                pendingMaintenanceCount.addAndGet(-results.endedCommands().size());
+                return;
+            }
+            synchronized (owner) {
+                results.endedCommands().forEach(command -> recordCommandEnd(owner, command));
+                results.events().forEach(event -> handleEvent(owner, event));
+                dispatchAnswer(owner, completions);
+            }
+        });
+    }
 
+    /** {@code command} was applied, or its broadcast has failed. */
+    private void recordCommandEnd(LockOwner owner, LockCommand command) {
         if (command.releasesLocks()) {
             owner.pendingReleaseCount.decrementAndGet();
         }
@@ -185,17 +234,22 @@ final class LockRequests {
 
     /** {@code command} may or may not be in the log. */
     void failCommand(LockCommand command, CompletionBatch completions) {
-        recordCommandEnd(command);
         LockOwner owner = owners.get(command.transactionId());
-        if (owner != null && command instanceof LockCommand.Request) {
-            owner.weakLocks.recordBlock();
-            endWait(owner, AppliedState.createNotPrimaryException(), completions);
+        if (owner == null) {
+            pendingMaintenanceCount.decrementAndGet();
+            return;
+        }
+        synchronized (owner) {
+            recordCommandEnd(owner, command);
+            if (command instanceof LockCommand.Request) {
+                owner.weakLocks.recordBlock();
+                endWait(owner, AppliedState.createNotPrimaryException(), completions);
+            }
         }
     }
 
-    void handleEvent(LockEvent event) {
-        LockOwner owner = owners.get(event.transactionId());
-        if (owner == null || owner.isEnded) {
+    private void handleEvent(LockOwner owner, LockEvent event) {
+        if (owner.isEnded) {
             return;
         }
         handleWeakLockEvent(owner, event);
@@ -267,67 +321,87 @@ final class LockRequests {
     }
 
     /** The table was replaced, so the transactions lose their locks, and every wait has to be queued again. */
-    void handleNewTable() {
-        for (long id : List.copyOf(owners.keySet())) {
-            handleEvent(new LockEvent.LocksLost(id, null));
+    void handleNewTable(CompletionBatch completions) {
+        for (LockOwner owner : listOwners()) {
+            synchronized (owner) {
+                owner.holderSnapshot = null;
+                handleEvent(owner, new LockEvent.LocksLost(owner.id, null));
+                dispatchAnswer(owner, completions);
+            }
         }
     }
 
-    void dispatchAnswers(CompletionBatch completions) {
-        for (LockOwner owner : answeredOwners) {
-            Wait wait = owner.wait;
-            if (wait == null || !wait.isAnswered) {
-                continue;
-            }
-            if (wait.failure == null && wait.isRepeatable && ticker.read() - wait.sentNanos >= lateGrantAgeNanos) {
-                // A loss of the grant precedes the answer to the repeated request.
-                sendAwaitedRequest(owner, wait);
-                wait.isRepeatable = false;
-                continue;
-            }
-            if (wait.failure == null) {
-                recordGrant(owner, wait.purpose);
-            }
-            endWait(owner, wait.failure, completions);
+    /** In the order of their transactions' starts. */
+    private List<LockOwner> listOwners() {
+        return owners.values().stream()
+                .sorted(Comparator.comparingLong(LockOwner::getId))
+                .toList();
+    }
+
+    private void dispatchAnswer(LockOwner owner, CompletionBatch completions) {
+        Wait wait = owner.wait;
+        if (wait == null || !wait.isAnswered) {
+            return;
         }
-        answeredOwners.clear();
+        if (wait.failure == null && wait.isRepeatable && ticker.read() - wait.sentNanos >= lateGrantAgeNanos) {
+            // A loss of the grant precedes the answer to the repeated request.
+            sendAwaitedRequest(owner, wait);
+            wait.isRepeatable = false;
+            return;
+        }
+        if (wait.failure == null) {
+            recordGrant(owner, wait.purpose);
+        }
+        endWait(owner, wait.failure, completions);
     }
 
     /** Applies the timeouts, and returns whether a transaction is in a queue. */
     boolean expireWaits(long nowNanos, CompletionBatch completions) {
         boolean hasQueuedOwner = false;
-        timedOwners.removeIf(owner -> owner.wait == null && owner.updateLockNanos == null);
         for (LockOwner owner : timedOwners) {
-            Wait wait = owner.wait;
-            if (wait == null) {
-                if (owner.updateLockNanos != null && nowNanos - owner.updateLockNanos > MAX_UPDATE_LOCK_HOLD_NANOS) {
-                    owner.updateLockNanos = null;
-                    sendCommand(owner, new LockCommand.Release(owner.id, 0));
-                }
-            } else if (!wait.isAnswered && owner.pendingCommandCount == 0) {
-                // The time in transit does not count, since a blip must not cause an error.
-                hasQueuedOwner = true;
-                wait.remainingNanos -= nowNanos - lastTickNanos;
-                if (wait.remainingNanos <= 0) {
-                    failWait(owner, createTimeoutException(), completions);
-                } else if (wait.restartCondition.getAsBoolean()) {
-                    failWait(
-                            owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
-                }
+            synchronized (owner) {
+                hasQueuedOwner |= expireWait(owner, nowNanos, completions);
             }
         }
         lastTickNanos = nowNanos;
         return hasQueuedOwner;
     }
 
+    /** Returns whether {@code owner} was in a queue. */
+    private boolean expireWait(LockOwner owner, long nowNanos, CompletionBatch completions) {
+        Wait wait = owner.wait;
+        if (wait == null) {
+            if (owner.updateLockNanos == null) {
+                timedOwners.remove(owner);
+            } else if (nowNanos - owner.updateLockNanos > MAX_UPDATE_LOCK_HOLD_NANOS) {
+                owner.updateLockNanos = null;
+                sendCommand(owner, new LockCommand.Release(owner.id, 0));
+            }
+            return false;
+        }
+        // The time in transit does not count, since a blip must not cause an error.
+        if (owner.pendingCommandCount > 0) {
+            return false;
+        }
+        wait.remainingNanos -= nowNanos - lastTickNanos;
+        if (wait.remainingNanos <= 0) {
+            failWait(owner, createTimeoutException(), completions);
+        } else if (wait.restartCondition.getAsBoolean()) {
+            failWait(owner, new RestartStatementException(CompletableFuture.completedFuture(null)), completions);
+        }
+        return true;
+    }
+
     /** The node is outside the primary component. It may leave the view, and serve again before it has applied that. */
     void failAll(CompletionBatch completions) {
-        for (LockOwner owner : owners.values()) {
-            if (owner.holdsAcknowledgedLocks && owner.lockLoss == null) {
-                owner.lockLoss = createLockLostException(null);
-            }
-            if (owner.wait != null) {
-                failWait(owner, AppliedState.createNotPrimaryException(), completions);
+        for (LockOwner owner : listOwners()) {
+            synchronized (owner) {
+                if (owner.holdsAcknowledgedLocks && owner.lockLoss == null) {
+                    owner.lockLoss = createLockLostException(null);
+                }
+                if (owner.wait != null) {
+                    failWait(owner, AppliedState.createNotPrimaryException(), completions);
+                }
             }
         }
     }
@@ -353,7 +427,6 @@ final class LockRequests {
         if (wait != null && wait.requestId == requestId && !wait.isAnswered) {
             wait.isAnswered = true;
             wait.failure = failure;
-            answeredOwners.add(owner);
         }
     }
 
@@ -365,7 +438,7 @@ final class LockRequests {
     }
 
     private void sendAwaitedRequest(LockOwner owner, Wait wait) {
-        wait.requestId = ++lastRequestId;
+        wait.requestId = lastRequestId.incrementAndGet();
         LockCommand.Request request = addWeakLocks(owner, wait.requestFactory.apply(wait.requestId));
         wait.sentNanos = ticker.read();
         wait.isRepeatable = !request.locks().isEmpty() && !owner.identity.isSingleStatement();

@@ -60,6 +60,11 @@ final class LockTable {
         return capacity.hasRoomForOptionalLocks(holders.findHolder(transactionId), addedLocks);
     }
 
+    /** See {@link LockCapacity#hasRoomWithoutReserve}. */
+    boolean hasRoomWithoutReserve(List<Lock> addedLocks) {
+        return capacity.hasRoomWithoutReserve(addedLocks);
+    }
+
     /** {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
     void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
         scheduler.beginChange(seqno);

@@ -40,7 +40,7 @@ public final class LockTableReader {
         if (owner.isCopy) {
             return isHeldByEarlierAttempt(owner.identity, lock);
         }
-        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && isGranted(owner.id, lock);
+        return owner.hasSentCommand && owner.pendingReleaseCount.get() == 0 && isGranted(owner, lock);
     }
 
     /** Returns the transaction that will probably get {@code lock} after {@code owner}, which holds or awaits it. */
@@ -90,7 +90,7 @@ public final class LockTableReader {
         }
         List<Lock> newLocks = new ArrayList<>(locks.size());
         for (int index = 0; index < locks.size(); index++) {
-            if (!isGranted(owner.id, locks.get(index))) {
+            if (!isGranted(owner, locks.get(index))) {
                 newLocks.add(locks.get(index));
             }
         }
@@ -99,7 +99,7 @@ public final class LockTableReader {
 
     /** The opposite of {@link #listNewLocks}, for one lock. */
     public boolean holdsLock(LockOwner owner, Lock lock) {
-        return owner.hasSentCommand && isGranted(owner.id, lock);
+        return owner.hasSentCommand && isGranted(owner, lock);
     }
 
     /** Returns the lock with which {@code owner} holds {@code reservation}, perhaps since before a move, or null. */
@@ -151,11 +151,20 @@ public final class LockTableReader {
     }
 
     boolean isEmpty() {
-        return table.readOptimistically(LockTable::isEmpty);
+        return !table.appearsInUse() && table.readOptimistically(LockTable::isEmpty);
     }
 
-    boolean isGranted(long transactionId, Lock lock) {
-        return table.readOptimistically(current -> current.getRules().isHeld(transactionId, lock));
+    boolean isGranted(LockOwner owner, Lock lock) {
+        HolderSnapshot snapshot = owner.holderSnapshot;
+        Boolean isHeld = snapshot == null ? null : snapshot.testLock(lock);
+        return isHeld != null
+                ? isHeld
+                : table.readOptimistically(current -> current.getRules().isHeld(owner.id, lock));
+    }
+
+    boolean isHolder(LockOwner owner) {
+        HolderSnapshot snapshot = owner.holderSnapshot;
+        return (snapshot == null || !snapshot.isRemoved()) && hasHolder(owner.id, _ -> true);
     }
 
     /**
@@ -245,6 +254,11 @@ public final class LockTableReader {
         });
     }
 
+    /** See {@link SharedLockTable#mayHaveHolder}. */
+    boolean mayHaveHolder(Predicate<LockHolder> predicate) {
+        return table.mayHaveHolder(predicate);
+    }
+
     /** Like {@link #hasHolder}, but it prefers an earlier attempt of {@code identity}. */
     boolean hasAttempt(long transactionId, OwnerIdentity identity, Predicate<LockHolder> predicate) {
         return table.readOptimistically(current -> {
@@ -273,7 +287,8 @@ public final class LockTableReader {
 
     /** Returns whether {@code locks} would leave half of the table to other transactions. */
     public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> addedLocks) {
-        return table.readOptimistically(current -> current.hasRoomForOptionalLocks(owner.id, addedLocks));
+        return table.hasRoomWithoutReserve(addedLocks)
+                || table.readOptimistically(current -> current.hasRoomForOptionalLocks(owner.id, addedLocks));
     }
 
     /** See {@link SharedLockTable#readTable}. */

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 
 /**
  * Times some awaited requests, until their statements continue. On a saturated node that takes much longer than the
- * entry's flight. The monitor of the {@link LockManager} guards {@link #observeRequest}, and the rest is thread-safe.
+ * entry's flight. Thread-safe; concurrent requests may both be sampled.
  */
 final class RoundSampler {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
@@ -19,7 +19,7 @@ final class RoundSampler {
 
     private final Ticker ticker;
     private volatile Sample latest;
-    private long nextStartNanos;
+    private volatile long nextStartNanos;
 
     RoundSampler(Ticker ticker) {
         this.ticker = ticker;

@@ -38,6 +38,28 @@ final class SharedLockTable {
         return !table.getRules().granted().getEscrows().isEmpty();
     }
 
+    /** Returns true only if there is a holder, or one that the writer is removing. It never waits. */
+    boolean appearsInUse() {
+        return !table.isEmpty();
+    }
+
+    /** See {@link HolderRegistry#mayHaveHolder}. It neither waits nor blocks the writer. */
+    boolean mayHaveHolder(Predicate<LockHolder> predicate) {
+        return table.getRules().holders().mayHaveHolder(predicate);
+    }
+
+    /** See {@link LockCapacity#hasRoomWithoutReserve}. It never waits. */
+    boolean hasRoomWithoutReserve(List<Lock> addedLocks) {
+        return table.hasRoomWithoutReserve(addedLocks);
+    }
+
+    /** Returns null if the transaction is no holder. Only the writer may call it. */
+    @Nullable
+    HolderSnapshot createHolderSnapshot(long transactionId) {
+        LockHolder holder = table.findHolder(transactionId);
+        return holder == null ? null : holder.createSnapshot();
+    }
+
     /** {@code query} changes nothing and terminates in any state of the table. */
     boolean readOptimistically(Predicate<LockTable> query) {
         for (int readCount = 0; readCount < MAX_OPTIMISTIC_READ_COUNT; readCount++) {

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * The weak locks of one transaction. Their statements were answered without them, so every request that can wait carries those
- * that the table has yet to grant. The monitor of the {@link LockManager} guards it, apart from the volatile fields.
+ * that the table has yet to grant. The monitor of its {@link LockOwner} guards it, apart from the volatile fields.
  */
 final class WeakLocks {
     /** A larger write awaits its locks, which costs little beside its execution. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,10 +18,12 @@ class LockOutboxTest {
 
     private final Scheduler clock = new Scheduler(1);
     private final List<LockCommand> sentCommands = new ArrayList<>();
+    private final List<LockOutbox.Entry> sentEntries = new ArrayList<>();
     private final LockOutbox outbox = new LockOutbox(
             Reflection.newProxy(
                     Group.class,
-                    (_, _, arguments) -> sentCommands.addAll(LockEntryFormat.decodeEntry((byte[]) arguments[0]))),
+                    (_, _, arguments) -> sentEntries.add((LockOutbox.Entry) arguments[1])
+                            && sentCommands.addAll(LockEntryFormat.decodeEntry((byte[]) arguments[0]))),
             clock);
 
     @ParameterizedTest
@@ -44,6 +47,36 @@ class LockOutboxTest {
             sendNextEntry();
         }
         assertThat(sentCommands).contains(request);
+    }
+
+    @Test
+    void commandFollowsTheWithheldWeakRequestOfItsTransaction() {
+        sendNextEntry();
+        sendNextEntry();
+        var request = new LockCommand.Acquire(2, 1, OwnerIdentity.NONE, false, List.of());
+        var release = new LockCommand.Release(2, 0);
+        outbox.addWeakRequest(new LockOutbox.WeakRequest(request, clock.read()));
+
+        outbox.addCommand(release);
+        sendNextEntry();
+
+        assertThat(sentCommands).containsSubsequence(request, release).containsOnlyOnce(request);
+    }
+
+    @Test
+    void deferredEntriesKeepTheirOrderBeforeLaterCommands() {
+        List<LockCommand> commands =
+                List.of(new LockCommand.CancelWait(1), new LockCommand.CancelWait(2), new LockCommand.CancelWait(3));
+        for (LockCommand command : commands) {
+            outbox.addCommand(command);
+            outbox.flushCommands();
+        }
+        sentEntries.forEach(outbox::onEntryDeferred);
+        sentCommands.clear();
+
+        outbox.flushCommands();
+
+        assertThat(sentCommands).isEqualTo(commands);
     }
 
     private void sendNextEntry() {

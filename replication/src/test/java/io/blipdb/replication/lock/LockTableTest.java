@@ -118,7 +118,7 @@ class LockTableTest {
         });
 
         do {
-            assertThat(new LockTableReader(table).isGranted(-1, createLock.apply(500)))
+            assertThat(new LockTableReader(table).isGranted(new LockOwner(-1, Runnable::run), createLock.apply(500)))
                     .isTrue();
             assertThat(new LockTableReader(table).hasConflict(-1, createLock.apply(502)))
                     .isFalse();

@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WeakLocksTest {
-    /** The commands that nobody awaits, such as that of {@link LockRequests#publishLocks}, have request id 0. */
+    /** The commands that nobody awaits, such as that of {@link LockRequests#publishLock}, have request id 0. */
     @Test
     void answerToAnUnawaitedCommandGrantsNoWithdrawnLock() {
         var weakLocks = new WeakLocks();
