@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
@@ -219,6 +220,36 @@ class SimulatedStandbyTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(issue = "interrupted_drill_blocks_promotion", message = "the warning that names the directory")
+    void directoryOfAnUncommittedPromotionIsRefused() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode drillNode = promoteWithInterruptedDrill(test);
+
+            assertThat(test.cluster.getNodes())
+                    .as("the warning that names the directory")
+                    .filteredOn(node -> !node.equals(drillNode))
+                    .allMatch(node -> node.getEvents().stream()
+                            .anyMatch(event -> event.message().contains("ignoring promoted" + drillNode.getId())));
+        }
+    }
+
+    @Test
+    void promotionKeepsAllCommitsOnceTheDirectoryOfAnUncommittedOneIsEmptied() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode drillNode = promoteWithInterruptedDrill(test);
+            assertThat(test.cluster.getNodes())
+                    .allMatch(SimulatedNode::isRunning)
+                    .noneMatch(SimulatedNode::isPrimary);
+
+            drillNode.replaceStorage(NodeStorage.createEmpty(test.scheduler.getRandom()));
+            startPromoted(test, drillNode);
+
+            test.startLoad();
+            test.verifyRecovery();
+        }
+    }
+
     /** One follower has voted, but has not received the entry with the final id. */
     @ParameterizedTest
     @EnumSource
@@ -280,6 +311,23 @@ class SimulatedStandbyTest {
             assertThat(refilled.getStatus().clusterId())
                     .isEqualTo(test.getStatus().clusterId())
                     .isNotEqualTo(provisionalId);
+        }
+    }
+
+    /** Returns the node with the directory of another promotion's sequencer, whose first entry is not committed. */
+    private static SimulatedNode promoteWithInterruptedDrill(ScriptedCluster test) {
+        try (var drill = new ScriptedCluster(3)) {
+            var _ = electPromotedSequencer(drill);
+            drill.runForMillis(10);
+            List<SimulatedNode> standbys = addStandbys(test, 3);
+            test.startLoad();
+            test.runForMillis(500);
+            List<SimulatedNode> members = moveToMembers(test, standbys);
+            SimulatedNode drillNode = members.get(drill.cluster.getNodes().indexOf(drill.getSequencer()));
+            drillNode.replaceStorageByForeignVolume(drill.getSequencer());
+            members.forEach(node -> startPromoted(test, node));
+            test.runForMillis(5000);
+            return drillNode;
         }
     }
 

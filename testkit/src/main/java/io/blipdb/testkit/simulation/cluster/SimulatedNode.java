@@ -115,6 +115,7 @@ public final class SimulatedNode {
     /** Kills the process and substitutes storage that may lack synced data. The witness survives. */
     public void replaceStorage(NodeStorage replacement) {
         storage = replacement;
+        groupInvariants = context.invariants();
         diskIntact = false;
         kill();
     }
