@@ -23,6 +23,9 @@ final class ChannelHealth {
     /** One long stall must not outweigh many good samples. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Saturated nodes approach {@link #MAX_SAMPLE_NANOS}, and a much slower one must still differ from them. */
+    private static final long MAX_BALANCING_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     /** Bounds what an outage of all channels adds to the timeout of one that stays silent. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -43,6 +46,7 @@ final class ChannelHealth {
     private double balancingLatencyNanos;
     private double roundTripNanos;
     private long burstNanos;
+    private long lastFrameNanos;
     private boolean isPrimary;
     private boolean hasCompletedBarrier;
 
@@ -70,7 +74,13 @@ final class ChannelHealth {
         return heartbeatCount;
     }
 
-    void recordHeartbeat(Heartbeat newHeartbeat, long nowNanos) {
+    void recordFrame(long nowNanos) {
+        lastFrameNanos = nowNanos;
+    }
+
+    /** With {@code isLagging}, the sample does not count for balancing: it says nothing about the node's speed after its fault. */
+    void recordHeartbeat(Heartbeat newHeartbeat, boolean isLagging, long nowNanos) {
+        recordFrame(nowNanos);
         Long pingNanos = pendingPingNanos.poll();
         if (pingNanos == null) {
             throw new IllegalArgumentException("a node sent a heartbeat without a ping");
@@ -84,19 +94,21 @@ final class ChannelHealth {
         isPrimary = heartbeat.isPrimary();
         long barrierNanos = Math.max(heartbeat.lastBarrierNanos(), heartbeat.pendingBarrierNanos());
         long pingWaitNanos = nowNanos - pingNanos;
-        latencyNanos = addSample(latencyNanos, pingWaitNanos + barrierNanos, SMOOTHING_FACTOR);
-        roundTripNanos = addSample(roundTripNanos, pingWaitNanos, SMOOTHING_FACTOR);
-        long ownBarrierNanos = isReplica ? barrierNanos / REPLICA_BARRIER_DIVISOR : barrierNanos;
-        balancingLatencyNanos =
-                addSample(balancingLatencyNanos, pingWaitNanos + ownBarrierNanos, BALANCING_SMOOTHING_FACTOR);
+        latencyNanos =
+                addSample(latencyNanos, Math.min(pingWaitNanos + barrierNanos, MAX_SAMPLE_NANOS), SMOOTHING_FACTOR);
+        roundTripNanos = addSample(roundTripNanos, Math.min(pingWaitNanos, MAX_SAMPLE_NANOS), SMOOTHING_FACTOR);
+        if (!isLagging) {
+            long ownBarrierNanos = isReplica ? barrierNanos / REPLICA_BARRIER_DIVISOR : barrierNanos;
+            long sampleNanos = Math.min(pingWaitNanos + ownBarrierNanos, MAX_BALANCING_SAMPLE_NANOS);
+            balancingLatencyNanos = addSample(balancingLatencyNanos, sampleNanos, BALANCING_SMOOTHING_FACTOR);
+        }
         if (heartbeat.pendingBarrierNanos() == 0) {
             usualLatencyNanos = Math.min(latencyNanos, MAX_USUAL_MULTIPLE * longTermLatencyNanos);
         }
     }
 
     private static double addSample(double meanNanos, long sampleNanos, double smoothingFactor) {
-        return meanNanos
-                + (Math.min(sampleNanos, MAX_SAMPLE_NANOS) - meanNanos) * (meanNanos == 0 ? 1 : smoothingFactor);
+        return meanNanos + (sampleNanos - meanNanos) * (meanNanos == 0 ? 1 : smoothingFactor);
     }
 
     /** A response has shown that the node is outside the primary component, before its next heartbeat does. */
@@ -119,9 +131,14 @@ final class ChannelHealth {
         return oldestNanos == null ? 0 : nowNanos - oldestNanos;
     }
 
-    /** Returns whether the current wait for a heartbeat or a barrier had exceeded the usual latency at {@code pastNanos}. */
+    /** Returns the part of the ping wait in which the node has sent no frame at all. */
+    long getSilenceNanos(long nowNanos) {
+        return Math.min(getPingWaitNanos(nowNanos), nowNanos - lastFrameNanos);
+    }
+
+    /** Returns whether the current silence or barrier had exceeded the usual latency at {@code pastNanos}. */
     boolean wasOverdueAt(long pastNanos, long nowNanos) {
-        return Math.max(getPingWaitNanos(nowNanos), barrierWaitNanos) - (nowNanos - pastNanos) > usualLatencyNanos;
+        return Math.max(getSilenceNanos(nowNanos), barrierWaitNanos) - (nowNanos - pastNanos) > usualLatencyNanos;
     }
 
     /** Called at each tick with the ping wait of the best channel. */
@@ -142,6 +159,10 @@ final class ChannelHealth {
         boolean hasCompleted = hasCompletedBarrier;
         hasCompletedBarrier = false;
         return hasCompleted;
+    }
+
+    long getLastBarrierNanos() {
+        return heartbeat.lastBarrierNanos();
     }
 
     long getBarrierWaitNanos() {

@@ -264,6 +264,7 @@ final class NodeChannel implements FrameListener {
         if (state == State.CLOSED) {
             return;
         }
+        health.recordFrame(router.getNowNanos());
         if (streamId != 0) {
             Stream stream = streams.get(streamId);
             if (stream != null) {
@@ -284,7 +285,7 @@ final class NodeChannel implements FrameListener {
                 sendPing();
             }
             case PONG -> {
-                health.recordHeartbeat(Heartbeat.readFrom(body), router.readClock());
+                health.recordHeartbeat(Heartbeat.readFrom(body), isLagging, router.readClock());
                 process.setDraining(health.isDraining());
                 pendingCloses.removeIf(pending -> pending.pingCount() < health.getHeartbeatCount());
             }

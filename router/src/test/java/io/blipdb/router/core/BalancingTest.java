@@ -74,6 +74,42 @@ class BalancingTest extends FakeNodeFixture {
     }
 
     @Test
+    void nodeThatSendsResponsesMayDelayItsHeartbeatsForTwiceAsLong() {
+        nodes.get(0).delaysHeartbeats = true;
+        runFor(Duration.ofMillis(95));
+        assertThat(getCount(RouterCounter.FAILOVER_MOVES)).isZero();
+
+        runFor(Duration.ofMillis(45));
+        assertThat(countSessions(0)).isZero();
+    }
+
+    @Test
+    void barrierMayTakeThreeTimesAsLongAsThePreviousOne() {
+        nodes.get(1).barrierNanos = Duration.ofMillis(40).toNanos();
+        nodes.get(1).pendingBarrierNanos = Duration.ofMillis(110).toNanos();
+        runFor(Duration.ofMillis(50));
+        assertThat(getCount(RouterCounter.FAILOVER_MOVES)).isZero();
+
+        nodes.get(1).pendingBarrierNanos = Duration.ofMillis(140).toNanos();
+        runFor(Duration.ofMillis(50));
+        assertThat(countSessions(1)).isZero();
+    }
+
+    @Test
+    void slowNodeLosesItsSessionsWhileTheOthersAreSaturated() {
+        for (int barrierMillis = 5; barrierMillis <= 80; barrierMillis += 5) {
+            for (int index = 0; index < nodes.size(); index++) {
+                nodes.get(index).barrierNanos = Duration.ofMillis((index == 1 ? 3L : 1L) * barrierMillis)
+                        .toNanos();
+            }
+            runFor(Duration.ofMillis(100));
+        }
+        runFor(Duration.ofSeconds(15));
+
+        assertThat(countSessions(1)).isLessThan(SESSION_COUNT / 50);
+    }
+
+    @Test
     void pauseOfAllNodesOrOfTheRouterMovesNothing() {
         nodes.forEach(node -> node.isPaused = true);
         runFor(Duration.ofMillis(900));

@@ -18,11 +18,11 @@ class ChannelHealthTest {
         health.recordReconnection();
 
         long nowNanos = SECONDS.toNanos(13);
-        health.recordHeartbeat(HEARTBEAT, nowNanos);
+        health.recordHeartbeat(HEARTBEAT, false, nowNanos);
         assertThat(health.isSilenceExpired(TIMEOUT_NANOS, nowNanos)).isFalse();
 
         assertThat(health.tryStartPing(nowNanos)).isTrue();
-        health.recordHeartbeat(HEARTBEAT, nowNanos);
+        health.recordHeartbeat(HEARTBEAT, false, nowNanos);
         assertThat(health.isSilenceExpired(TIMEOUT_NANOS, nowNanos + TIMEOUT_NANOS))
                 .isTrue();
     }

@@ -103,11 +103,15 @@ abstract class FakeNodeFixture {
     /** Answers every request with an empty response, and commits nothing. */
     final class FakeNode {
         private final Queue<Runnable> replies = new ArrayDeque<>();
+        private final Queue<Runnable> heartbeats = new ArrayDeque<>();
         long barrierNanos = Duration.ofMillis(2).toNanos();
         long pendingBarrierNanos;
         long uptimeNanos = Duration.ofHours(1).toNanos();
         int resumptionCount;
         boolean isPaused;
+
+        /** Like an event loop that has a queue of requests before the pings. */
+        boolean delaysHeartbeats;
 
         FrameSink acceptChannel(FrameListener listener) {
             addReply(
@@ -120,13 +124,10 @@ abstract class FakeNodeFixture {
                 public void sendFrame(FrameType type, int streamId, Consumer<ByteBuf> bodyWriter) {
                     switch (type) {
                         case OPEN, INPUT -> addReply(listener, FrameType.RESPONSE, streamId, CHECKPOINT::writeTo);
-                        case PING ->
-                            addReply(
-                                    listener,
-                                    FrameType.PONG,
-                                    0,
-                                    new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos)
-                                            ::writeTo);
+                        case PING -> {
+                            var heartbeat = new Heartbeat(true, false, barrierNanos, pendingBarrierNanos, uptimeNanos);
+                            heartbeats.add(() -> listener.onFrame(FrameType.PONG, 0, encodeBody(heartbeat::writeTo)));
+                        }
                         case FENCE -> {
                             FenceRequest fence = FenceRequest.readFrom(encodeBody(bodyWriter));
                             addReply(
@@ -153,6 +154,9 @@ abstract class FakeNodeFixture {
         void deliverReplies() {
             while (!isPaused && !replies.isEmpty()) {
                 replies.remove().run();
+            }
+            while (!isPaused && !delaysHeartbeats && !heartbeats.isEmpty()) {
+                heartbeats.remove().run();
             }
         }
 
