@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import io.blipdb.replication.resource.BlipDetector;
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -59,6 +60,7 @@ public final class ReplicaCore {
     /** How often the owner calls {@link #onTick()}. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
+    private final Store store;
     private final Group group;
     private final FailureGuard guard;
     private final Executor applyExecutor;
@@ -73,6 +75,7 @@ public final class ReplicaCore {
     private final FullCopyService fullCopies;
     private final ChannelService channels;
     private final DrainedMemberDetector drainedMembers;
+    private final BlipDetector blips;
     private final ViewProgress viewProgress;
     private final GroupPeerMessenger messenger;
     private final GroupPeerMessenger trafficMessenger;
@@ -89,6 +92,7 @@ public final class ReplicaCore {
             DeltaEvaluator evaluator,
             ReplicaOptions options,
             ReplicaEnvironment environment) {
+        this.store = store;
         this.group = group;
         guard = new FailureGuard(failure -> {
             events.onPrimaryChanged(false);
@@ -145,6 +149,7 @@ public final class ReplicaCore {
         channels = new ChannelService(
                 group, applier::getChannels, services.barrier()::awaitBarrier, appliedState::getClusterVersion, ticker);
         drainedMembers = new DrainedMemberDetector(group);
+        blips = new BlipDetector(ticker);
         fullCopies = new FullCopyService(new FullCopyContext(
                 group,
                 store,
@@ -212,6 +217,7 @@ public final class ReplicaCore {
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
             drainedMembers.onTick();
+            store.setCompactionDeferred(blips.detectBlip(group.getStatus()));
             services.resources().onTick(fullCopies.isReceiving());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();

@@ -229,6 +229,11 @@ public final class BufferedStore implements Store {
     }
 
     @Override
+    public void setCompactionDeferred(boolean isDeferred) {
+        backingStore.setCompactionDeferred(isDeferred);
+    }
+
+    @Override
     public long getDurableSeqno() {
         CompletableFuture<?> drain = latestDrain;
         if (drain.isDone()) {

@@ -1,5 +1,7 @@
 package io.blipdb.storage.rocks;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.function.BooleanSupplier;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,13 +29,28 @@ final class BackgroundRateLimit implements AutoCloseable {
     private final CompactionCpuMeter cpuMeter = new CompactionCpuMeter(Path.of("/proc/self/task"));
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("store-pacer").factory());
+    private final BooleanSupplier deferralCondition;
     private BackgroundBudget budget = BackgroundBudget.UNLIMITED;
+
+    /** The limit that meets {@link #budget}. A deferral leaves it unchanged, so compaction resumes at its earlier pace. */
+    private long limitBytesPerSecond = budget.bytesPerSecond();
+
+    private volatile boolean isDeferralRequested;
     private long lastFlushNanos = System.nanoTime();
     private long lastAdjustmentNanos = lastFlushNanos;
     private long lastWrittenBytes;
     private long baseLevelTargetBytes;
     private boolean timerStarted;
     private volatile int level0FileCount;
+
+    /** A deferral takes effect only while {@code deferralCondition} holds, which the timer's thread evaluates. */
+    BackgroundRateLimit(BooleanSupplier deferralCondition) {
+        this.deferralCondition = deferralCondition;
+    }
+
+    static boolean isFlushingMemtable(RocksDB rocks) throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0;
+    }
 
     Options applyTo(Options options) {
         baseLevelTargetBytes = options.maxBytesForLevelBase();
@@ -45,7 +62,7 @@ final class BackgroundRateLimit implements AutoCloseable {
         long intervalNanos = System.nanoTime() - lastFlushNanos;
         lastFlushNanos += intervalNanos;
         level0FileCount = readLevel0FileCount(rocks);
-        if (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+        if (isFlushingMemtable(rocks)) {
             removeLimit();
         } else {
             int backlogFileCount =
@@ -62,9 +79,20 @@ final class BackgroundRateLimit implements AutoCloseable {
         return WriteRateLimit.computeBytesPerSecond(level0FileCount);
     }
 
+    /** Takes effect at the next adjustment. See {@code journal/compaction-during-blips.md}. */
+    void setDeferred(boolean isDeferred) {
+        isDeferralRequested = isDeferred;
+    }
+
+    @VisibleForTesting
+    long getBytesPerSecond() {
+        return limiter.getBytesPerSecond();
+    }
+
     synchronized void removeLimit() {
         budget = BackgroundBudget.UNLIMITED;
-        limiter.setBytesPerSecond(budget.bytesPerSecond());
+        limitBytesPerSecond = budget.bytesPerSecond();
+        limiter.setBytesPerSecond(limitBytesPerSecond);
     }
 
     /** Removes the limit first, because closing a database waits for its running flush. */
@@ -81,8 +109,10 @@ final class BackgroundRateLimit implements AutoCloseable {
                 (LevelSizes.measureLevel0Bytes(rocks) / MAX_COUNTED_FILE_BYTES));
     }
 
-    private synchronized void setBudget(BackgroundBudget nextBudget) {
+    @VisibleForTesting
+    synchronized void setBudget(BackgroundBudget nextBudget) {
         budget = nextBudget;
+        limitBytesPerSecond = Math.min(limitBytesPerSecond, budget.bytesPerSecond());
         limiter.setBytesPerSecond(Math.min(limiter.getBytesPerSecond(), budget.bytesPerSecond()));
         if (!timerStarted) {
             timerStarted = true;
@@ -100,14 +130,19 @@ final class BackgroundRateLimit implements AutoCloseable {
         }
     }
 
-    private synchronized void adjustLimit() {
+    @VisibleForTesting
+    synchronized void adjustLimit() {
+        boolean isDeferred = isDeferralRequested && budget.isDeferrable() && deferralCondition.getAsBoolean();
         long intervalNanos = Math.max(1, System.nanoTime() - lastAdjustmentNanos);
         lastAdjustmentNanos += intervalNanos;
         long writtenBytes = limiter.getTotalBytesThrough();
         if (writtenBytes != lastWrittenBytes) {
             lastWrittenBytes = writtenBytes;
             double usedCoreCount = (double) cpuMeter.pollCpuNanos() / intervalNanos;
-            limiter.setBytesPerSecond(budget.adjustLimit(limiter.getBytesPerSecond(), usedCoreCount));
+            if (!isDeferred) {
+                limitBytesPerSecond = budget.adjustLimit(limitBytesPerSecond, usedCoreCount);
+            }
         }
+        limiter.setBytesPerSecond(isDeferred ? BackgroundBudget.MIN_BYTES_PER_SECOND : limitBytesPerSecond);
     }
 }

@@ -36,7 +36,7 @@ public final class RocksStore implements Store {
 
     private final StoreDirectory directory;
     private final RocksSettings settings;
-    private final BackgroundRateLimit rateLimit = new BackgroundRateLimit();
+    private final BackgroundRateLimit rateLimit = new BackgroundRateLimit(this::mayDeferCompaction);
     private final Options options;
     private final WriteOptions writeOptions;
     private final SpaceGovernor spaceGovernor;
@@ -131,6 +131,13 @@ public final class RocksStore implements Store {
         if (space.isFull() || spaceGovernor.isBacklogTooLarge()) {
             rateLimit.removeLimit();
         }
+    }
+
+    /** The flush of a memtable shares the rate limit of compaction. */
+    private boolean mayDeferCompaction() {
+        DiskSpace space = getDiskSpace();
+        return space.getHeadroomBytes() >= space.compactionBytes()
+                && !database.execute(BackgroundRateLimit::isFlushingMemtable);
     }
 
     @Override
@@ -258,6 +265,11 @@ public final class RocksStore implements Store {
     @Override
     public void expediteFlushes() {
         rateLimit.removeLimit();
+    }
+
+    @Override
+    public void setCompactionDeferred(boolean isDeferred) {
+        rateLimit.setDeferred(isDeferred);
     }
 
     @Override

@@ -107,7 +107,7 @@ final class SpaceGovernor implements AutoCloseable {
     }
 
     private static boolean isWritingFiles(RocksDB rocks) throws RocksDBException {
-        return rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0
+        return BackgroundRateLimit.isFlushingMemtable(rocks)
                 || rocks.getLongProperty("rocksdb.num-running-compactions") > 0;
     }
 

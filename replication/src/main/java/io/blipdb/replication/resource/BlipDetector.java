@@ -1,0 +1,51 @@
+package io.blipdb.replication.resource;
+
+import com.google.common.base.Ticker;
+import io.blipdb.group.GroupStatus;
+import io.blipdb.group.GroupStatus.MemberStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects the time from a member's failure to the end of its catch-up, in which the other members serve its clients. See
+ * {@code journal/compaction-during-blips.md}.
+ */
+public final class BlipDetector {
+    /** A member lags if it has not applied what was committed one to two intervals ago. */
+    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The default {@code eviction_timeout} and a catch-up. A longer impairment may be permanent. */
+    private static final long MAX_BLIP_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final Ticker ticker;
+    private final Map<Integer, Long> impairedSinceNanosById = new HashMap<>();
+    private long sampleNanos;
+    private long sampledSeqno;
+    private long previousSampledSeqno;
+
+    public BlipDetector(Ticker ticker) {
+        this.ticker = ticker;
+        this.sampleNanos = ticker.read();
+    }
+
+    /** Returns whether a member, which may be the local one, has recently become unreachable or started to lag. */
+    public boolean detectBlip(GroupStatus status) {
+        long nowNanos = ticker.read();
+        if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+            sampleNanos = nowNanos;
+            previousSampledSeqno = sampledSeqno;
+            sampledSeqno = status.committedSeqno();
+        }
+        boolean isBlip = false;
+        for (MemberStatus member : status.members()) {
+            int memberId = member.member().id();
+            if (member.reachable() && member.appliedSeqno() >= previousSampledSeqno) {
+                impairedSinceNanosById.remove(memberId);
+            } else {
+                isBlip |= nowNanos - impairedSinceNanosById.computeIfAbsent(memberId, _ -> nowNanos) < MAX_BLIP_NANOS;
+            }
+        }
+        return isBlip;
+    }
+}
