@@ -10,11 +10,17 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Answers peers' fetches from the local log, as fast as the transport and the disk allow. */
+/**
+ * Answers peers' fetches from the local log. Each iteration of the group thread serves about one full reply, because
+ * every barrier and commit waits for several iterations. See {@code journal/catch-up-at-the-source.md}.
+ */
 public final class FetchServer {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
     private static final int MAX_DISK_READ_COUNT = 8;
     private static final int MAX_PAYLOAD_SCAN_BYTES = 4 * Message.Entries.TARGET_SIZE_BYTES;
+
+    /** Less than a full reply, which takes about a millisecond to encode, compress and encrypt. */
+    private static final int ITERATION_BUDGET_BYTES = Message.Entries.TARGET_SIZE_BYTES / 4;
 
     private record Request(int memberId, Message.Fetch range, long receivedNanos) {}
 
@@ -22,6 +28,7 @@ public final class FetchServer {
     private final Log log;
     private final List<Request> requests = new ArrayList<>();
     private int diskReadCount;
+    private long remainingBudgetBytes;
 
     public FetchServer(NodeContext context) {
         this.context = context;
@@ -53,7 +60,8 @@ public final class FetchServer {
     }
 
     public void flushOutput() {
-        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext(); ) {
+        remainingBudgetBytes = ITERATION_BUDGET_BYTES;
+        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext() && remainingBudgetBytes > 0; ) {
             Request request = iterator.next();
             if (isObsolete(request) || (context.messenger().isWritable(request.memberId()) && tryServe(request))) {
                 iterator.remove();
@@ -75,12 +83,14 @@ public final class FetchServer {
         List<LogEntry> cached = CachedEntries.readRange(log, fromSeqno, toSeqno, Message.Entries.TARGET_SIZE_BYTES);
         if (!cached.isEmpty()) {
             sendEntries(request.memberId(), cached);
+            remainingBudgetBytes -= cached.stream().mapToLong(entry -> entry.payload().length).sum();
             return true;
         }
         if (diskReadCount == MAX_DISK_READ_COUNT) {
             return false;
         }
         diskReadCount++;
+        remainingBudgetBytes -= Message.Entries.TARGET_SIZE_BYTES;
         log.read(fromSeqno, Message.Entries.TARGET_SIZE_BYTES, entries -> {
             diskReadCount--;
             if (!entries.isEmpty()) {
