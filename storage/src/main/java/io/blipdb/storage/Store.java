@@ -82,8 +82,8 @@ public interface Store extends AutoCloseable {
     /** Lets the started flushes, which are otherwise spread over time, run at full speed. Only the writer calls it. */
     default void expediteFlushes() {}
 
-    /** While {@code isDeferred}, compaction almost stops, unless its backlog, the free space or a flush needs it. */
-    default void setCompactionDeferred(boolean isDeferred) {}
+    /** While {@code isDeferred}, paced flushes and compactions wait, as far as memory, free space and their backlog allow. */
+    default void setBackgroundWorkDeferred(boolean isDeferred) {}
 
     /** Returns the seqno of the latest completed flush. Throws {@link StorageException} if a flush has failed. */
     long getDurableSeqno();

@@ -149,7 +149,7 @@ public final class ReplicaCore {
         channels = new ChannelService(
                 group, applier::getChannels, services.barrier()::awaitBarrier, appliedState::getClusterVersion, ticker);
         drainedMembers = new DrainedMemberDetector(group);
-        blips = new BlipDetector(ticker);
+        blips = new BlipDetector(group, ticker);
         fullCopies = new FullCopyService(new FullCopyContext(
                 group,
                 store,
@@ -217,7 +217,7 @@ public final class ReplicaCore {
             services.committer().retryDeferredCommits();
             channels.onTick(appliedState.isPrimary());
             drainedMembers.onTick();
-            store.setCompactionDeferred(blips.detectBlip(group.getStatus()));
+            store.setBackgroundWorkDeferred(blips.detectBlip());
             services.resources().onTick(fullCopies.isReceiving());
             if (!appliedState.isPrimary()) {
                 services.committer().abandonBroadcastCommits();

@@ -1,5 +1,8 @@
 package io.blipdb.replication.resource;
 
+import io.blipdb.group.Group;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.base.Ticker;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
@@ -9,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Detects the time from a member's failure to the end of its catch-up, in which the other members serve its clients. See
- * {@code journal/compaction-during-blips.md}.
+ * {@code journal/background-work-during-blips.md}.
  */
 public final class BlipDetector {
     /** A member lags if it has not applied what was committed one to two intervals ago. */
@@ -18,19 +21,22 @@ public final class BlipDetector {
     /** The default {@code eviction_timeout} and a catch-up. A longer impairment may be permanent. */
     private static final long MAX_BLIP_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    private final Group group;
     private final Ticker ticker;
     private final Map<Integer, Long> impairedSinceNanosById = new HashMap<>();
     private long sampleNanos;
     private long sampledSeqno;
     private long previousSampledSeqno;
 
-    public BlipDetector(Ticker ticker) {
+    public BlipDetector(Group group, Ticker ticker) {
+        this.group = group;
         this.ticker = ticker;
         this.sampleNanos = ticker.read();
     }
 
-    /** Returns whether a member, which may be the local one, has recently become unreachable or started to lag. */
-    public boolean detectBlip(GroupStatus status) {
+    /** Returns whether a member has recently become unreachable or started to lag, while this one is in a healthy quorum. */
+    public boolean detectBlip() {
+        GroupStatus status = group.getStatus();
         long nowNanos = ticker.read();
         if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
             sampleNanos = nowNanos;
@@ -38,14 +44,16 @@ public final class BlipDetector {
             sampledSeqno = status.committedSeqno();
         }
         boolean isBlip = false;
+        Set<Integer> healthyIds = new HashSet<>();
         for (MemberStatus member : status.members()) {
             int memberId = member.member().id();
             if (member.reachable() && member.appliedSeqno() >= previousSampledSeqno) {
                 impairedSinceNanosById.remove(memberId);
+                healthyIds.add(memberId);
             } else {
                 isBlip |= nowNanos - impairedSinceNanosById.computeIfAbsent(memberId, _ -> nowNanos) < MAX_BLIP_NANOS;
             }
         }
-        return isBlip;
+        return isBlip && healthyIds.contains(group.getLocalMemberId()) && status.quorumRule().test(healthyIds);
     }
 }

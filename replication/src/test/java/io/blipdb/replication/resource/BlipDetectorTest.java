@@ -1,5 +1,7 @@
 package io.blipdb.replication.resource;
 
+import io.blipdb.storage.memory.MemoryStore;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Member 0 of three observes the others. */
+/** Member 0 of five observes the others. */
 class BlipDetectorTest {
     private static final Duration STEP = Duration.ofMillis(50);
 
@@ -22,7 +24,8 @@ class BlipDetectorTest {
     @BeforeEach
     void createDetector(@TempDir Path directory) {
         cluster = new TestCluster(directory, 1);
-        detector = new BlipDetector(cluster.getScheduler());
+        IntStream.of(3, 4).forEach(nodeId -> cluster.startNode(nodeId, new MemoryStore(), new Rows()));
+        detector = new BlipDetector(getGroup(0), cluster.getScheduler());
     }
 
     @Test
@@ -57,6 +60,21 @@ class BlipDetectorTest {
         assertThat(measureBlipMillis(1000)).isEqualTo(1000);
     }
 
+    @Test
+    void memberOfAMinorityReportsNoBlip() {
+        IntStream.of(1, 2, 3).forEach(nodeId -> getGroup(nodeId).setConnected(false));
+
+        assertThat(measureBlipMillis(1000)).isZero();
+    }
+
+    @Test
+    void laggingMemberReportsNoBlip() {
+        getGroup(1).setDelivering(false);
+        detector = new BlipDetector(getGroup(1), cluster.getScheduler());
+
+        assertThat(measureBlipMillis(1000)).isZero();
+    }
+
     private FakeGroup getGroup(int nodeId) {
         return cluster.getNode(nodeId).getGroup();
     }
@@ -67,7 +85,7 @@ class BlipDetectorTest {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP.toMillis()) {
             cluster.commitOn(0, transaction -> Rows.writeRow(transaction, 1, 1));
             cluster.getScheduler().advanceClock(STEP);
-            blipMillis += detector.detectBlip(getGroup(0).getStatus()) ? STEP.toMillis() : 0;
+            blipMillis += detector.detectBlip() ? STEP.toMillis() : 0;
         }
         return blipMillis;
     }

@@ -79,6 +79,8 @@ final class BufferDrain {
             baseByVersion.values().forEach(CachedSnapshot::release);
             throw failure;
         }
+        // The cache neither admits nor evicts pages until its update ends.
+        pacer.forbidDeferral();
         previousBase.applyChanges(new BufferChanges(buffer, pacer));
         return baseByVersion;
     }

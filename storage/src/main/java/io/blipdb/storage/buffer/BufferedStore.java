@@ -77,7 +77,9 @@ public final class BufferedStore implements Store {
     private long preparedBytes;
 
     private long flushThresholdBytes;
-    private DrainPacer latestPacer = new DrainPacer(0);
+    private volatile boolean isBackgroundWorkDeferred;
+    private DrainPacer previousPacer = new DrainPacer(0, () -> false);
+    private DrainPacer latestPacer = previousPacer;
     private SnapshotRegistry registry;
     private volatile long drainedSeqno;
     private CompletableFuture<?> previousDrain = CompletableFuture.allOf();
@@ -140,7 +142,10 @@ public final class BufferedStore implements Store {
         activeBytes.addAndGet(buffer.getSizeBytes() - initialBytes);
         latestPacer.setNextBufferBytes(buffer.getSizeBytes());
         throttleWrite(buffer.getSizeBytes() - initialBytes);
-        if (!previousDrain.isDone()) {
+        if (buffer.getSizeBytes() >= flushThresholdBytes / 2) {
+            previousPacer.disablePacing();
+        }
+        if (!previousDrain.isDone() && !previousPacer.isPaced()) {
             applyBackpressure(buffer.getSizeBytes() - initialBytes);
         }
     }
@@ -149,7 +154,7 @@ public final class BufferedStore implements Store {
     @Override
     public @Nullable PreparedWrite tryPrepareWrite() {
         if (!latestDrain.isDone() || isFlushNeeded()) {
-            latestPacer.disablePacing();
+            disablePacing();
             return null;
         }
         return prepareWrite();
@@ -192,17 +197,19 @@ public final class BufferedStore implements Store {
     /** Waits only while two earlier buffers are still being drained, or one if the sealed buffer is oversized. */
     @Override
     public void flushLazily(Supplier<RecoveryPoint> recoveryPoint) {
-        latestPacer.disablePacing();
+        previousPacer.disablePacing();
         awaitDrain(previousDrain);
-        DrainPacer previousPacer = latestPacer;
-        var pacer = new DrainPacer(buffer.getSizeBytes());
+        DrainPacer predecessor = latestPacer;
+        predecessor.recordNextFlush();
+        var pacer = new DrainPacer(buffer.getSizeBytes(), () -> isBackgroundWorkDeferred);
+        previousPacer = predecessor;
         latestPacer = pacer;
         flushThresholdBytes = chooseFlushThresholdBytes();
         WriteBuffer sealed = buffer;
         preparedBytes = 0;
         if (isOversized(sealed)) {
             // A large transaction has taken more than the buffer's share of memory.
-            pacer.disablePacing();
+            disablePacing();
             awaitDrain(latestDrain);
         }
         buffer = createBuffer();
@@ -214,7 +221,7 @@ public final class BufferedStore implements Store {
         // After a failed drain no later one runs, because its recovery point would cover the lost writes.
         latestDrain = previousDrain.thenRunAsync(
                 () -> {
-                    pacer.inheritCost(previousPacer);
+                    pacer.inheritCost(predecessor);
                     drainBuffer(sealed, recoveryPoint.get(), pacer);
                     drainingBytes.addAndGet(-flushBytes);
                 },
@@ -223,14 +230,16 @@ public final class BufferedStore implements Store {
 
     @Override
     public void expediteFlushes() {
-        latestPacer.disablePacing();
+        disablePacing();
         CompletableFuture<?> drain = latestDrain;
         latestDrain = drain.thenRunAsync(backingStore::expediteFlushes, drainExecutor);
     }
 
     @Override
-    public void setCompactionDeferred(boolean isDeferred) {
-        backingStore.setCompactionDeferred(isDeferred);
+    public void setBackgroundWorkDeferred(boolean isDeferred) {
+        DiskSpace space = backingStore.getDiskSpace();
+        isBackgroundWorkDeferred = isDeferred && !space.isFull() && space.getHeadroomBytes() >= space.compactionBytes();
+        backingStore.setBackgroundWorkDeferred(isBackgroundWorkDeferred);
     }
 
     @Override
@@ -274,7 +283,7 @@ public final class BufferedStore implements Store {
 
     @Override
     public void installCheckpoint(Path directory) {
-        latestPacer.disablePacing();
+        disablePacing();
         awaitDrain(latestDrain);
         backingStore.installCheckpoint(directory);
         SnapshotRegistry previous = registry;
@@ -289,13 +298,18 @@ public final class BufferedStore implements Store {
 
     @Override
     public synchronized void close() {
-        latestPacer.disablePacing();
+        disablePacing();
         // Waits for either outcome; a failure is reported by getDurableSeqno.
         latestDrain.handle((_, _) -> true).join();
         registry.close();
         drainExecutor.close();
         cacheExecutor.close();
         backingStore.close();
+    }
+
+    private void disablePacing() {
+        previousPacer.disablePacing();
+        latestPacer.disablePacing();
     }
 
     private WriteBuffer createBuffer() {
@@ -387,7 +401,7 @@ public final class BufferedStore implements Store {
             activeBytes.set(preparedBytes);
             registry.replaceEmptyBuffer(prepared);
             if (preparedBytes >= flushThresholdBytes && wouldFlushWait()) {
-                latestPacer.disablePacing();
+                disablePacing();
             }
         }
 

@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,9 @@ import java.util.function.BooleanSupplier;
  * Spreads one drain evenly over the time in which the next buffer fills. A drain that takes a whole core for 100 ms
  * halves the speed of an event loop (journal/tail-latency.md). The writes that follow the drain earn it working time,
  * at the cost per byte of the previous drain; bytes would be no measure, since its phases differ tenfold in that cost.
+ *
+ * <p>While background work is deferred, the earned time becomes a debt, which is repaid afterwards. A drain that still has
+ * a debt at the next flush is <em>overdue</em>, and no longer deferred. See journal/background-work-during-blips.md.
  */
 final class DrainPacer {
     private static final double INITIAL_NANOS_PER_BYTE = 8;
@@ -19,6 +23,9 @@ final class DrainPacer {
 
     /** The share of a core that a drain gets in addition, and so without any writes. */
     private static final double MIN_CORE_SHARE = 0.08;
+
+    /** The further share of a drain with a debt. An overdue one then ends in about 5 s. */
+    private static final double REPAYMENT_CORE_SHARE = 0.4;
 
     /** A smaller drain has mostly fixed costs. */
     private static final long MIN_MEASURED_BYTES = 4 << 20;
@@ -35,22 +42,29 @@ final class DrainPacer {
 
     private final Ticker ticker;
     private final Runnable pause;
+    private final BooleanSupplier deferralRequest;
     private final long bufferBytes;
     private final long startNanos;
+    private final AtomicLong debtNanos = new AtomicLong();
     private volatile long nextBufferBytes;
     private volatile boolean disabled;
+    private volatile boolean isOverdue;
+
 
     private double nanosPerByte = INITIAL_NANOS_PER_BYTE;
     private long creditNanos = MAX_STEP_NANOS;
     private long creditedBytes;
     private long lastUpdateNanos;
     private long workNanos;
+    private boolean isDeferrable = true;
+    private boolean hasUnpacedStep;
 
-    DrainPacer(long bufferBytes) {
-        this(bufferBytes, Ticker.systemTicker(), () -> LockSupport.parkNanos(PAUSE_NANOS));
+    DrainPacer(long bufferBytes, BooleanSupplier deferralRequest) {
+        this(bufferBytes, deferralRequest, Ticker.systemTicker(), () -> LockSupport.parkNanos(PAUSE_NANOS));
     }
 
-    DrainPacer(long bufferBytes, Ticker ticker, Runnable pause) {
+    DrainPacer(long bufferBytes, BooleanSupplier deferralRequest, Ticker ticker, Runnable pause) {
+        this.deferralRequest = deferralRequest;
         this.bufferBytes = bufferBytes;
         this.ticker = ticker;
         this.pause = pause;
@@ -68,11 +82,35 @@ final class DrainPacer {
         disabled = true;
     }
 
+    /** Thread-safe. A drain without a debt has been outrun by the writer, and goes on at full speed. */
+    void recordNextFlush() {
+        if (debtNanos.get() > 0) {
+            isOverdue = true;
+        } else {
+            disablePacing();
+        }
+    }
+
+    /** Thread-safe. */
+    boolean isPaced() {
+        return !disabled;
+    }
+
+    /** Precedes the steps that hold a lock. */
+    void forbidDeferral() {
+        isDeferrable = false;
+    }
+
     /** The drain of {@code previous} must have ended. */
     void inheritCost(DrainPacer previous) {
         nanosPerByte = previous.bufferBytes < MIN_MEASURED_BYTES
                 ? previous.nanosPerByte
                 : (double) previous.workNanos / previous.bufferBytes;
+        // After an unpaced drain, the writer may be so fast that any delay would slow it.
+        isDeferrable = !previous.hasUnpacedStep;
+        if (previous.isOverdue && isDeferrable) {
+            debtNanos.set(collectWriteCreditNanos());
+        }
     }
 
     /**
@@ -89,15 +127,23 @@ final class DrainPacer {
             pause.run();
             addCredit();
         }
-        return !disabled;
+        hasUnpacedStep = disabled;
+        return !hasUnpacedStep;
     }
 
     /** Pauses until {@code condition} holds, but only at the start of the drain and only while it is paced. */
     void delayStartUntil(BooleanSupplier condition) {
-        while (!disabled && ticker.read() - startNanos < getStartTimeoutNanos() && !condition.getAsBoolean()) {
-            pause.run();
-        }
         addCredit();
+        while (!disabled
+                && (isDeferred()
+                        || (ticker.read() - startNanos < getStartTimeoutNanos() && !condition.getAsBoolean()))) {
+            pause.run();
+            addCredit();
+        }
+    }
+
+    private boolean isDeferred() {
+        return isDeferrable && !isOverdue && deferralRequest.getAsBoolean();
     }
 
     private long getStartTimeoutNanos() {
@@ -108,10 +154,19 @@ final class DrainPacer {
 
     private void addCredit() {
         long elapsedNanos = ticker.read() - lastUpdateNanos;
-        long writtenBytes = nextBufferBytes - creditedBytes;
         lastUpdateNanos += elapsedNanos;
+        long earnedNanos = (long) (MIN_CORE_SHARE * elapsedNanos) + collectWriteCreditNanos();
+        long repaidNanos = (long) (REPAYMENT_CORE_SHARE * elapsedNanos);
+        if (!isOverdue) {
+            repaidNanos = isDeferred() ? -earnedNanos : Math.min(repaidNanos, debtNanos.get());
+            debtNanos.addAndGet(-repaidNanos);
+        }
+        creditNanos = Math.min(creditNanos + earnedNanos + repaidNanos, MAX_STEP_NANOS);
+    }
+
+    private long collectWriteCreditNanos() {
+        long writtenBytes = nextBufferBytes - creditedBytes;
         creditedBytes += writtenBytes;
-        long earnedNanos = (long) (MIN_CORE_SHARE * elapsedNanos + COST_MARGIN * nanosPerByte * writtenBytes);
-        creditNanos = Math.min(creditNanos + earnedNanos, MAX_STEP_NANOS);
+        return (long) (COST_MARGIN * nanosPerByte * writtenBytes);
     }
 }

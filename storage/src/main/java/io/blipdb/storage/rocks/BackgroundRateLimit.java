@@ -79,7 +79,7 @@ final class BackgroundRateLimit implements AutoCloseable {
         return WriteRateLimit.computeBytesPerSecond(level0FileCount);
     }
 
-    /** Takes effect at the next adjustment. See {@code journal/compaction-during-blips.md}. */
+    /** Takes effect at the next adjustment. See {@code journal/background-work-during-blips.md}. */
     void setDeferred(boolean isDeferred) {
         isDeferralRequested = isDeferred;
     }

@@ -135,9 +135,7 @@ public final class RocksStore implements Store {
 
     /** The flush of a memtable shares the rate limit of compaction. */
     private boolean mayDeferCompaction() {
-        DiskSpace space = getDiskSpace();
-        return space.getHeadroomBytes() >= space.compactionBytes()
-                && !database.execute(BackgroundRateLimit::isFlushingMemtable);
+        return !database.execute(BackgroundRateLimit::isFlushingMemtable);
     }
 
     @Override
@@ -268,7 +266,7 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void setCompactionDeferred(boolean isDeferred) {
+    public void setBackgroundWorkDeferred(boolean isDeferred) {
         rateLimit.setDeferred(isDeferred);
     }
 

@@ -47,6 +47,23 @@ class BufferedStoreTest {
     }
 
     @Test
+    void deferredDrainEndsAfterTheNextFlush() {
+        store.setBackgroundWorkDeferred(true);
+        writeRows(0, 10, 10);
+        store.flush(new RecoveryPoint(1, new byte[0]));
+        writeRows(5, 15, 20);
+        assertThat(store.getDurableSeqno()).isZero();
+
+        store.flush(new RecoveryPoint(2, new byte[0]));
+        writeRows(0, 1, 30);
+        awaitDurableSeqno(1);
+        assertThat(listValueLengths(0, 6)).containsExactly(30, 10, 10, 10, 10, 20);
+
+        store.expediteFlushes();
+        awaitDurableSeqno(2);
+    }
+
+    @Test
     void cachedRangeServesRowsAndAbsentKeysAcrossFlushes() {
         writeRows(0, 20, 10);
         flushAndWait(1);

@@ -1,5 +1,6 @@
 package io.blipdb.storage.buffer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -14,6 +15,8 @@ class DrainPacerTest {
     private static final int FILL_MILLIS = 5000;
 
     private long nowMillis;
+    private long deferralEndMillis;
+    private long nextFlushMillis = -1;
     private long writeBytesPerMillisecond;
     private long nextBufferBytes;
     private DrainPacer pacer = createPacer();
@@ -67,6 +70,71 @@ class DrainPacerTest {
         assertThat(nowMillis).isEqualTo(expectedMillis);
     }
 
+    @Test
+    void deferredDrainWaitsAndThenRepaysItsDebtWithoutABurst() {
+        writeBytesPerMillisecond = BUFFER_BYTES / FILL_MILLIS;
+        deferralEndMillis = 3000;
+
+        pacer.delayStartUntil(() -> true);
+
+        assertThat(nowMillis).isEqualTo(deferralEndMillis);
+        // Its usual share is 0.27 of a core.
+        assertThat(runSteps(800)).isBetween(1100L, 1300L);
+    }
+
+    @Test
+    void deferralEndsWithTheNextFlushAndTheDrainStaysPaced() {
+        deferralEndMillis = Long.MAX_VALUE;
+        nextFlushMillis = FILL_MILLIS;
+
+        assertThat(runSteps(1000)).isBetween(FILL_MILLIS + 2000L, FILL_MILLIS + 2200L);
+        assertThat(pacer.isPaced()).isTrue();
+    }
+
+    @Test
+    void drainWithoutADebtRunsAtFullSpeedFromTheNextFlush() {
+        nextFlushMillis = 1;
+
+        assertThat(runSteps(500)).isEqualTo(500);
+    }
+
+    @Test
+    void drainThatHoldsALockIsNotDeferred() {
+        deferralEndMillis = 20_000;
+        pacer.forbidDeferral();
+
+        assertThat(runSteps(800)).isBetween(9_900L, 10_000L);
+    }
+
+    @Test
+    void drainAfterAnUnpacedOneIsNotDeferred() {
+        pacer.disablePacing();
+        runSteps(800);
+        DrainPacer previous = pacer;
+        deferralEndMillis = 20_000;
+        pacer = createPacer();
+
+        pacer.inheritCost(previous);
+
+        assertThat(runSteps(800)).isBetween(9_900L, 10_000L);
+    }
+
+    @Test
+    void drainBehindAnOverdueOneRepaysItsLateStart() {
+        deferralEndMillis = Long.MAX_VALUE;
+        nextFlushMillis = FILL_MILLIS;
+        runSteps(800);
+        DrainPacer previous = pacer;
+        deferralEndMillis = 0;
+        nextBufferBytes = BUFFER_BYTES;
+        pacer = createPacer();
+        advanceClock();
+
+        pacer.inheritCost(previous);
+
+        assertThat(runSteps(800)).isBetween(1600L, 1700L);
+    }
+
     private DrainPacer createPacer() {
         Ticker ticker = new Ticker() {
             @Override
@@ -74,10 +142,11 @@ class DrainPacerTest {
                 return TimeUnit.MILLISECONDS.toNanos(nowMillis);
             }
         };
-        return new DrainPacer(BUFFER_BYTES, ticker, this::advanceClock);
+        return new DrainPacer(BUFFER_BYTES, () -> nowMillis < deferralEndMillis, ticker, this::advanceClock);
     }
 
     /** Returns the elapsed milliseconds. */
+    @CanIgnoreReturnValue
     private long runSteps(int stepCount) {
         long startMillis = nowMillis;
         for (int step = 0; step < stepCount; step++) {
@@ -91,5 +160,8 @@ class DrainPacerTest {
         nowMillis++;
         nextBufferBytes += writeBytesPerMillisecond;
         pacer.setNextBufferBytes(nextBufferBytes);
+        if (nowMillis == nextFlushMillis) {
+            pacer.recordNextFlush();
+        }
     }
 }
