@@ -18,6 +18,7 @@ public final class Fitness {
     /** Its thread has lately stalled for a noticeable share of the time. Earlier releases would read it as a sign. */
     static final int STALLING = 128;
 
+    private static final int LINK_BITS = CENTRAL | WELL_CONNECTED;
     private static final int SENDER_REQUIREMENTS = HEALTHY | CAUGHT_UP;
     private static final int SUCCESSOR_REQUIREMENTS = HEALTHY | CAUGHT_UP | STAYING | VOTING;
 
@@ -42,6 +43,10 @@ public final class Fitness {
         return (fitness & HEALTHY) != 0;
     }
 
+    static boolean isWellConnected(int fitness) {
+        return (fitness & WELL_CONNECTED) != 0;
+    }
+
     public static boolean isVoting(int fitness) {
         return (fitness & VOTING) != 0;
     }
@@ -52,15 +57,17 @@ public final class Fitness {
 
     /**
      * Returns whether a working sequencer should resign in favor of a member with {@code successorFitness}. Health that
-     * is not steady is no advantage: in an overloaded cluster, the successor would soon be starved too.
+     * is not steady is no advantage: in an overloaded cluster, the successor would soon be starved too. Nor is the health
+     * of a member with worse links, which depends on the sequencer as a relay and would soon return the role.
      *
      * @param isSequencerSlow replaces its {@link #STALLING} bit, with a higher threshold, so that the gain is clear
      */
     static boolean justifiesResignation(int sequencerFitness, boolean isSequencerSlow, int successorFitness) {
+        boolean doesHealthCount = (successorFitness & STEADY) != 0 && (sequencerFitness & ~successorFitness & LINK_BITS) == 0;
         int comparedFitness = (sequencerFitness & ~STALLING)
                 | (isSequencerSlow ? STALLING : 0)
                 | STEADY
-                | ((successorFitness & STEADY) == 0 ? HEALTHY : 0);
+                | (doesHealthCount ? 0 : HEALTHY);
         return (successorFitness & SUCCESSOR_REQUIREMENTS) == SUCCESSOR_REQUIREMENTS
                 && computeScore(successorFitness) > computeScore(comparedFitness);
     }

@@ -116,14 +116,24 @@ public final class SequencerMonitor {
 
     private boolean shouldResign() {
         int fitness = peers.getLocal().getStatus().fitness();
+        // The hub of a star relays everything wherever the sequencer is, and the role would only add to its load.
+        int ignoredBits = countWellConnectedPeers() == 1 && !Fitness.isWellConnected(fitness) ? Fitness.WELL_CONNECTED : 0;
         boolean hasSuccessor = false;
         for (Peer peer : peers.getRemotes()) {
             hasSuccessor |= peer.isHeard()
                     && Fitness.justifiesResignation(
                             fitness,
                             LocalFitness.isSlow(context),
-                            peer.getStatus().fitness());
+                            peer.getStatus().fitness() & ~ignoredBits);
         }
         return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
+    }
+
+    private int countWellConnectedPeers() {
+        int peerCount = 0;
+        for (Peer peer : peers.getRemotes()) {
+            peerCount += peer.isHeard() && Fitness.isWellConnected(peer.getStatus().fitness()) ? 1 : 0;
+        }
+        return peerCount;
     }
 }

@@ -75,6 +75,30 @@ class SequencerMonitorTest {
     }
 
     @Test
+    void leafOfAStarDoesNotResignToTheHub() {
+        becomeSequencerWithout(Fitness.WELL_CONNECTED);
+        member.getState(1).fitness &= ~Fitness.WELL_CONNECTED;
+        assertThat(measureSuspicionMillis()).isEqualTo(NEVER_MILLIS);
+    }
+
+    @Test
+    void endOfAChainResignsToItsCenter() {
+        becomeSequencerWithout(Fitness.WELL_CONNECTED | Fitness.CENTRAL);
+        member.getState(1).fitness &= ~(Fitness.WELL_CONNECTED | Fitness.CENTRAL);
+        assertThat(measureSuspicionMillis()).isEqualTo(105);
+    }
+
+    @Test
+    void unhealthyCenterOfAChainKeepsItsRoleUntilTheChainEnds() {
+        becomeSequencerWithout(Fitness.HEALTHY);
+        member.updateRemotes(state -> state.fitness &= ~Fitness.CENTRAL);
+        assertThat(measureSuspicionMillis()).isEqualTo(NEVER_MILLIS);
+
+        member.updateRemotes(state -> state.fitness = TestMember.FULL_FITNESS);
+        assertThat(measureSuspicionMillis()).isEqualTo(105);
+    }
+
+    @Test
     void sequencerThatIsMerelyUnsteadyStays() {
         becomeSequencerWithout(Fitness.STEADY);
         assertThat(measureSuspicionMillis()).isEqualTo(NEVER_MILLIS);
