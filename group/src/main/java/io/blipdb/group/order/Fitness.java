@@ -47,6 +47,10 @@ public final class Fitness {
         return (fitness & WELL_CONNECTED) != 0;
     }
 
+    static boolean isStalling(int fitness) {
+        return (fitness & STALLING) != 0;
+    }
+
     public static boolean isVoting(int fitness) {
         return (fitness & VOTING) != 0;
     }

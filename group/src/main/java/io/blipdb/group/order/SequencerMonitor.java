@@ -116,8 +116,7 @@ public final class SequencerMonitor {
 
     private boolean shouldResign() {
         int fitness = peers.getLocal().getStatus().fitness();
-        // The hub of a star relays everything wherever the sequencer is, and the role would only add to its load.
-        int ignoredBits = countWellConnectedPeers() == 1 && !Fitness.isWellConnected(fitness) ? Fitness.WELL_CONNECTED : 0;
+        int ignoredBits = isLeafOfStallingHub(fitness) ? Fitness.WELL_CONNECTED : 0;
         boolean hasSuccessor = false;
         for (Peer peer : peers.getRemotes()) {
             hasSuccessor |= peer.isHeard()
@@ -129,11 +128,16 @@ public final class SequencerMonitor {
         return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
     }
 
-    private int countWellConnectedPeers() {
-        int peerCount = 0;
+    /** The hub of a star relays everything wherever the sequencer is, and the role would overload one that stalls. */
+    private boolean isLeafOfStallingHub(int localFitness) {
+        int hubCount = 0;
+        boolean isHubStalling = false;
         for (Peer peer : peers.getRemotes()) {
-            peerCount += peer.isHeard() && Fitness.isWellConnected(peer.getStatus().fitness()) ? 1 : 0;
+            if (peer.isHeard() && Fitness.isWellConnected(peer.getStatus().fitness())) {
+                hubCount++;
+                isHubStalling = Fitness.isStalling(peer.getStatus().fitness());
+            }
         }
-        return peerCount;
+        return hubCount == 1 && isHubStalling && !Fitness.isWellConnected(localFitness);
     }
 }

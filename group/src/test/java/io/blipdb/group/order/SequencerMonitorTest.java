@@ -75,16 +75,28 @@ class SequencerMonitorTest {
     }
 
     @Test
-    void leafOfAStarDoesNotResignToTheHub() {
+    void leafOfAStarResignsOnlyToAHubThatDoesNotStall() {
         becomeSequencerWithout(Fitness.WELL_CONNECTED);
         member.getState(1).fitness &= ~Fitness.WELL_CONNECTED;
+        member.getState(2).fitness |= Fitness.STALLING;
         assertThat(measureSuspicionMillis()).isEqualTo(NEVER_MILLIS);
+
+        member.getState(2).fitness = TestMember.FULL_FITNESS;
+        assertThat(measureSuspicionMillis()).isEqualTo(105);
     }
 
     @Test
-    void endOfAChainResignsToItsCenter() {
+    void sequencerBehindRelaysResignsEvenIfAllOthersStall() {
+        becomeSequencerWithout(Fitness.WELL_CONNECTED);
+        member.updateRemotes(state -> state.fitness |= Fitness.STALLING);
+        assertThat(measureSuspicionMillis()).isEqualTo(105);
+    }
+
+    @Test
+    void endOfAChainResignsToItsCenterEvenIfThatStalls() {
         becomeSequencerWithout(Fitness.WELL_CONNECTED | Fitness.CENTRAL);
         member.getState(1).fitness &= ~(Fitness.WELL_CONNECTED | Fitness.CENTRAL);
+        member.getState(2).fitness |= Fitness.STALLING;
         assertThat(measureSuspicionMillis()).isEqualTo(105);
     }
 
