@@ -15,7 +15,7 @@ public final class LocalFitness {
     private static final double STALLING_SHARE = 0.05;
 
     /** The sequencer's stalls then delay a commit by more than a handover does once. */
-    private static final double SLOW_SHARE = 0.2;
+    static final double SLOW_SHARE = 0.2;
 
     /** A new process stalls while it loads and compiles classes, which says nothing about its host. */
     private static final long COLD_START_NANOS = SECONDS.toNanos(15);

@@ -128,7 +128,10 @@ public final class SequencerMonitor {
         return successorTimer.hasHeld(hasSuccessor, Fitness.isLeaving(fitness) ? 0 : getTimeoutNanos());
     }
 
-    /** The hub of a star relays everything wherever the sequencer is, and the role would overload one that stalls. */
+    /**
+     * The hub of a star relays everything wherever the sequencer is, and the role would overload one that stalls. If this
+     * member is slow too, the shorter routes decide.
+     */
     private boolean isLeafOfStallingHub(int localFitness) {
         int hubCount = 0;
         boolean isHubStalling = false;
@@ -138,6 +141,6 @@ public final class SequencerMonitor {
                 isHubStalling = Fitness.isStalling(peer.getStatus().fitness());
             }
         }
-        return hubCount == 1 && isHubStalling && !Fitness.isWellConnected(localFitness);
+        return hubCount == 1 && isHubStalling && !Fitness.isWellConnected(localFitness) && context.clock().getStallShare() <= LocalFitness.SLOW_SHARE;
     }
 }
