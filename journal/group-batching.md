@@ -170,6 +170,6 @@ would put the whole node behind other processes, and the unit already grants the
 |---|---|
 | A round is 2.1 times its floor below saturation, and the order about 2.2 times | Each of its 3 and 5 passes through a group thread waits for half an interval and an iteration of 0.3 to 0.45 ms. Without a queue for cores, a round still takes 4.1 ms at half the interval. |
 | A host that withholds a core stalls whatever runs on it, at any priority | With only one steady host in the quorum, a round took 20 to 30 ms. |
-| A catch-up still loads its sources' group threads | In the second after an 8 s gap at 24,000/s, the three followers started 235 to 310 rounds instead of 490 to 620, and commits fell by a tenth. Limiting replies for each iteration was not tried. |
+| A catch-up still loads its sources' group threads | In the second after an 8 s gap at 24,000/s, the three followers started 235 to 310 rounds instead of 490 to 620, and commits fell by a tenth. Replies are [now limited](catch-up-at-the-source.md) for each iteration. |
 | The thread's profile is flat | Writes 29%, reads 30%, the protocol 20%, the repair's datagrams 6%. |
 | The log is 0.1 cores | `O_DIRECT` took 121 to 126 µs of CPU for a synced 64 KiB against 155 to 174, with as many sleeps, and was not adopted. Filling segments was 0.6% of the group's samples once the log recycles them. |

@@ -83,7 +83,8 @@ public final class FetchServer {
         List<LogEntry> cached = CachedEntries.readRange(log, fromSeqno, toSeqno, Message.Entries.TARGET_SIZE_BYTES);
         if (!cached.isEmpty()) {
             sendEntries(request.memberId(), cached);
-            remainingBudgetBytes -= cached.stream().mapToLong(entry -> entry.payload().length).sum();
+            remainingBudgetBytes -=
+                    cached.stream().mapToLong(entry -> entry.payload().length).sum();
             return true;
         }
         if (diskReadCount == MAX_DISK_READ_COUNT) {

@@ -67,7 +67,8 @@ public final class Fitness {
      * @param isSequencerSlow replaces its {@link #STALLING} bit, with a higher threshold, so that the gain is clear
      */
     static boolean justifiesResignation(int sequencerFitness, boolean isSequencerSlow, int successorFitness) {
-        boolean doesHealthCount = (successorFitness & STEADY) != 0 && (sequencerFitness & ~successorFitness & LINK_BITS) == 0;
+        boolean doesHealthCount =
+                (successorFitness & STEADY) != 0 && (sequencerFitness & ~successorFitness & LINK_BITS) == 0;
         int comparedFitness = (sequencerFitness & ~STALLING)
                 | (isSequencerSlow ? STALLING : 0)
                 | STEADY

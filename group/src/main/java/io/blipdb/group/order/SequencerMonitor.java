@@ -130,7 +130,7 @@ public final class SequencerMonitor {
 
     /**
      * The hub of a star relays everything wherever the sequencer is, and the role would overload one that stalls. If this
-     * member is slow too, the shorter routes decide.
+     * member is slow too, the shorter routes decide. See journal/resignations.md.
      */
     private boolean isLeafOfStallingHub(int localFitness) {
         int hubCount = 0;
@@ -141,6 +141,9 @@ public final class SequencerMonitor {
                 isHubStalling = Fitness.isStalling(peer.getStatus().fitness());
             }
         }
-        return hubCount == 1 && isHubStalling && !Fitness.isWellConnected(localFitness) && context.clock().getStallShare() <= LocalFitness.SLOW_SHARE;
+        return hubCount == 1
+                && isHubStalling
+                && !Fitness.isWellConnected(localFitness)
+                && context.clock().getStallShare() <= LocalFitness.SLOW_SHARE;
     }
 }

@@ -1,10 +1,10 @@
 package io.blipdb.group.order;
 
-import io.blipdb.group.log.LogEntry;
-import io.blipdb.group.format.Payloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Payloads;
+import io.blipdb.group.log.LogEntry;
 import io.blipdb.group.testing.TestMember;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.blipdb.replication.node;
 
-import io.blipdb.replication.resource.BlipDetector;
 import com.google.common.base.Ticker;
 import io.blipdb.group.BroadcastFailure;
 import io.blipdb.group.Channel;
@@ -28,6 +27,7 @@ import io.blipdb.replication.lock.LockOutbox;
 import io.blipdb.replication.lock.UpdatePredictor;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.resource.BlipDetector;
 import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;

@@ -1,13 +1,13 @@
 package io.blipdb.replication.resource;
 
-import io.blipdb.group.Group;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.base.Ticker;
+import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.GroupStatus.MemberStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,6 +54,8 @@ public final class BlipDetector {
                 isBlip |= nowNanos - impairedSinceNanosById.computeIfAbsent(memberId, _ -> nowNanos) < MAX_BLIP_NANOS;
             }
         }
-        return isBlip && healthyIds.contains(group.getLocalMemberId()) && status.quorumRule().test(healthyIds);
+        return isBlip
+                && healthyIds.contains(group.getLocalMemberId())
+                && status.quorumRule().test(healthyIds);
     }
 }

@@ -1,15 +1,14 @@
 package io.blipdb.replication.resource;
 
-import io.blipdb.storage.memory.MemoryStore;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
-
 
 import io.blipdb.replication.testing.FakeGroup;
 import io.blipdb.replication.testing.Rows;
 import io.blipdb.replication.testing.TestCluster;
+import io.blipdb.storage.memory.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,9 +1,9 @@
 package io.blipdb.storage.buffer;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -49,7 +49,6 @@ final class DrainPacer {
     private volatile long nextBufferBytes;
     private volatile boolean disabled;
     private volatile boolean isOverdue;
-
 
     private double nanosPerByte = INITIAL_NANOS_PER_BYTE;
     private long creditNanos = MAX_STEP_NANOS;

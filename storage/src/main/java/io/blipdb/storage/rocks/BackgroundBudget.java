@@ -43,7 +43,7 @@ record BackgroundBudget(long bytesPerSecond, double coreCount, boolean isDeferra
         return new BackgroundBudget(
                 (long) Math.min((double) UNLIMITED.bytesPerSecond, bytesPerSecond),
                 growth * Math.max(MIN_CORE_COUNT, writeRate / WRITE_BYTES_PER_CORE_SECOND),
- backlogFileCount <= MAX_DEFERRABLE_FILE_COUNT);
+                backlogFileCount <= MAX_DEFERRABLE_FILE_COUNT);
     }
 
     /** Returns the next limit, given that compaction took {@code usedCoreCount} at {@code limitBytesPerSecond}. */

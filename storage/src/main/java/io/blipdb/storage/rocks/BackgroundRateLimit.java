@@ -1,11 +1,11 @@
 package io.blipdb.storage.rocks;
 
 import com.google.common.annotations.VisibleForTesting;
-import java.util.function.BooleanSupplier;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
