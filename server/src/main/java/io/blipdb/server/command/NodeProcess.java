@@ -39,7 +39,7 @@ final class NodeProcess {
     private static Node startNode(NodeConfig config) throws IOException {
         try {
             OutOfMemoryHook.setFile(ExecutionMarkers.getOutOfMemoryFile(config.dataDirectory()));
-            return new Node(config);
+            return Node.start(config);
         } catch (IOException e) {
             // The message of a FileSystemException is only the path.
             String reason = e instanceof FileSystemException ? e.toString() : e.getMessage();

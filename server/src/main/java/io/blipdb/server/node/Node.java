@@ -31,6 +31,7 @@ import io.blipdb.server.monitor.StatusVariables;
 import io.blipdb.server.monitor.Timeline;
 import io.blipdb.server.warmup.ActivityCounter;
 import io.blipdb.server.warmup.WarmUp;
+import io.blipdb.server.warmup.WarmUpSchedule;
 import io.blipdb.sql.account.SecretCipher;
 import io.blipdb.sql.session.SqlEngine;
 import io.blipdb.sql.session.SqlEngineOptions;
@@ -66,7 +67,18 @@ public final class Node {
     private volatile boolean isDraining;
 
     /** Starts all layers. The node joins its cluster in the background. */
-    public Node(NodeConfig config) throws IOException {
+    public static Node start(NodeConfig config) throws IOException {
+        Closer warmUpCloser = Closer.create();
+        try {
+            return new Node(config, warmUpCloser);
+        } catch (IOException | RuntimeException e) {
+            // An exit in the middle of the warm-up would leave its files behind.
+            warmUpCloser.close();
+            throw e;
+        }
+    }
+
+    private Node(NodeConfig config, Closer warmUpCloser) throws IOException {
         this.config = config;
         layers = closer.register(new DataLayers(config));
         new DivergenceMarker(config.dataDirectory()).checkAbsent();
@@ -74,6 +86,12 @@ public final class Node {
         NodeResources resources = layers.getResources();
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setNodeTargetBytes(resources.getHeapTargetBytes());
+        WarmUpSchedule warmUpSchedule = warmUpCloser.register(new WarmUpSchedule(
+                resources.coreCount(),
+                activityCount -> WarmUp.start(
+                        config.dataDirectory().resolve("warm-up"),
+                        resources.coreCount() > 1 ? config.sql().warmUpTimeout() : Duration.ZERO,
+                        activityCount)));
         // Credentials are read first, so that a bad one stops the node before it joins a view.
         if (config.learner() != null) {
             config.getCredentials().checkCertificate(config.learner().identity());
@@ -124,7 +142,10 @@ public final class Node {
         closer.register(sqlServer::close);
         closer.register(EventLoopPinning.start(sqlServer.listEventLoops(), resources.coreCount()));
         startAdminServer(engine, timeline);
-        startWarmUp(engine, resources);
+        closer.register(warmUpCloser);
+        ActivityCounter activity = new ActivityCounter();
+        warmUpSchedule.onNodeStarted(
+                () -> replica.getTransactionManager().getStatus().isReady(), () -> countActivity(activity, engine));
         LOGGER.info(
                 "Started {} on {} with {}, sized for {} cores, {} MiB of memory and {} MiB of log",
                 config.local().name(),
@@ -173,18 +194,13 @@ public final class Node {
                 config.resolveListenAddress(config.local().ports().admin()), new NodeEndpoint(monitor, control)));
     }
 
-    /** With one core, or while colocated members are still starting, a warm-up would take CPU that is needed. */
-    private void startWarmUp(SqlEngine engine, NodeResources resources) {
-        Duration timeout = resources.coreCount() > 1 ? config.sql().warmUpTimeout() : Duration.ZERO;
-        ActivityCounter activity = new ActivityCounter();
-        closer.register(WarmUp.start(config.dataDirectory().resolve("warm-up"), timeout, () -> {
-            ReplicationStatus status = replica.getTransactionManager().getStatus();
-            if (status.state() == ReplicationStatus.State.AWAITING_UPGRADE) {
-                // It has no clients yet, and gets a full share of them at once.
-                return 0;
-            }
-            return activity.recordSample(status.isReady(), runtime.getGroup().getStatus(), engine.getStatementCount());
-        }));
+    private long countActivity(ActivityCounter activity, SqlEngine engine) {
+        ReplicationStatus status = replica.getTransactionManager().getStatus();
+        if (status.state() == ReplicationStatus.State.AWAITING_UPGRADE) {
+            // It has no clients yet, and gets a full share of them at once.
+            return 0;
+        }
+        return activity.recordSample(status.isReady(), runtime.getGroup().getStatus(), engine.getStatementCount());
     }
 
     private Observation observeLayers() {

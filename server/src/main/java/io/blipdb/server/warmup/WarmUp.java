@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs statements against a {@link ScratchDatabase} while a new process has little else to do. Interpreted code serves
- * a fraction of a node's capacity, and compiling it competes with the clients that wait for it. The warm-up never
- * delays readiness, and pauses while the cluster has work (journal/warm-up.md).
+ * a fraction of a node's capacity, and compiling it competes with the clients that wait for it. Readiness never
+ * waits for the warm-up, which pauses while the cluster has work (journal/warm-up.md).
  */
 public final class WarmUp implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
