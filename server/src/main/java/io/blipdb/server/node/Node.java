@@ -86,7 +86,6 @@ public final class Node {
         NodeResources resources = layers.getResources();
         NativeMemoryTrimmer.startThread(resources.memoryBytes());
         HeapSizer.setNodeTargetBytes(resources.getHeapTargetBytes());
-        closer.register(CompilerPriority.start(resources.coreCount(), config.sql().warmUpTimeout()));
         WarmUpSchedule warmUpSchedule = warmUpCloser.register(new WarmUpSchedule(
                 resources.coreCount(),
                 activityCount -> WarmUp.start(
