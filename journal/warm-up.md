@@ -40,7 +40,7 @@ times, so a node with one core skips it. On eight cores that happened once in th
 
 ## What it does not solve
 
-It never delays readiness, so **a node that restarts under load, or a cluster that is loaded at once, gains only the loading of classes**.
+It never delays readiness, so **a node that restarts under load, or a cluster that is loaded at once, gains only the loading of classes**. It [later began during the recovery](restart-under-load.md).
 Holding a node back for 20 s would lengthen every rolling restart and every recovery. The HAProxy example has `slowstart` instead.
 
 ## A second attempt at the first seconds

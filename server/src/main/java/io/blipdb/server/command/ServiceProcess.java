@@ -27,7 +27,8 @@ final class ServiceProcess {
         // The JVM's defaults of 30 and 10 seconds would hide a node's new address.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        // Netty passes each TLS key through a key store in memory. Its 10,000 rounds of key derivation delay a start by 0.3 s.
+        // Netty passes each TLS key through a key store in memory. Its 10,000 rounds of key derivation delay a start by
+        // 0.3 s.
         System.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
     }
 
