@@ -65,6 +65,8 @@ The hosts decide it. A quorum of three out of three includes the slowest machine
 
 ## Costs
 
+A load of 0.6 GB beside a paused member, with three nodes on four cores of a busy machine, took 27.8 and 33.9 s before and 30.9 and 29.2 s after. Apply never stopped for more than 0.6 s in either.
+
 - An explicit flush, as for a backup or a full copy, that comes while a drain is overdue makes the applier wait for that drain, up to about 2 s. Before, that took two explicit flushes in a row.
 - Reads search a third buffer for longer, and a crash during a blip replays up to one buffer more than is usual. The bounds on both are unchanged.
 

@@ -27,4 +27,6 @@ Recovery lasts until the returning members have applied all but 6,000 entries. C
 
 The machines agree with the model in direction, but their ranges overlap, and the zone of one node came up more often for the second row. Half the size may lengthen the recovery, which is bound by apply otherwise, so it was not chosen.
 
+In an idle cluster of three nodes on four busy cores, a catch-up of 660 MB took 9.4 and 11.3 s before, and 9.6 and 9.4 s after.
+
 The limit is in bytes, so that short replies share an iteration, and a read from the disk counts when it starts. The rate of a catch-up now depends on that of the iterations: with an interval of 2 ms, one source sends at most 96 MB/s.
