@@ -52,7 +52,8 @@ final class RequestQueue {
     }
 
     private void startRequests() {
-        remainingStartCount = MAX_STARTS_PER_POLL;
+        long knob = io.blipdb.group.Knobs.getValue(8);
+        remainingStartCount = knob == 0 ? MAX_STARTS_PER_POLL : (int) knob;
         while (remainingStartCount > 0 && !requests.isEmpty()) {
             Entry entry = requests.remove();
             remainingStartCount -= entry.requestCount();
