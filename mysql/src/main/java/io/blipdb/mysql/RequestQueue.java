@@ -52,8 +52,7 @@ final class RequestQueue {
     }
 
     private void startRequests() {
-        long knob = io.blipdb.group.Knobs.getValue(8);
-        remainingStartCount = knob == 0 ? MAX_STARTS_PER_POLL : (int) knob;
+        remainingStartCount = MAX_STARTS_PER_POLL;
         while (remainingStartCount > 0 && !requests.isEmpty()) {
             Entry entry = requests.remove();
             remainingStartCount -= entry.requestCount();

@@ -14,13 +14,8 @@ public final class LiveReporter {
         generator.takeInterval();
         long startMillis = generator.getElapsedMillis();
         for (long second = 1; second <= seconds; second++) {
-            Latencies interval = Latencies.createEmpty();
-            for (int part = 3; part >= 0; part--) {
-                Thread.sleep(Math.max(0, startMillis + 1000 * second - 250 * part - generator.getElapsedMillis()));
-                Latencies quarter = generator.takeInterval();
-                interval.add(quarter);
-                output.printf(Locale.ROOT, "Q %d %s | %s%n", System.currentTimeMillis(), LatencySummary.of(quarter.writes(), 0.25).formatLine(), LatencySummary.of(quarter.reads(), 0.25).formatLine());
-            }
+            Thread.sleep(Math.max(0, startMillis + 1000 * second - generator.getElapsedMillis()));
+            Latencies interval = generator.takeInterval();
             total.add(interval);
             output.printf(
                     Locale.ROOT,

@@ -75,7 +75,7 @@ public final class Deliverer {
                 && !suspended
                 && !isNextEntryLost()) {
             List<LogEntry> entries =
-                    CachedEntries.readRange(log, filter.getSeqno() + 1, committedSeqno, io.blipdb.group.Knobs.getValue(7) == 0 ? MAX_BATCH_BYTES : (int) io.blipdb.group.Knobs.getValue(7) << 10);
+                    CachedEntries.readRange(log, filter.getSeqno() + 1, committedSeqno, MAX_BATCH_BYTES);
             if (entries.isEmpty()) {
                 reading = true;
                 log.read(filter.getSeqno() + 1, MAX_BATCH_BYTES, this::onRead);

@@ -151,8 +151,6 @@ public final class ProtocolLoop implements Executor, AutoCloseable {
             boolean canSendMore = links.flush(System.nanoTime());
             canSendMore |= learnerLinks.flushFrames();
             long intervalNanos = protocol == null ? 0 : protocol.getBatchingIntervalNanos();
-            long override = io.blipdb.group.Knobs.getValue(2);
-            intervalNanos = override == 0 ? intervalNanos : override * 1000;
             setBatching(intervalNanos > 0 && !isPrioritized);
             if (!canSendMore) {
                 LockSupport.parkNanos(inputNanos + intervalNanos - System.nanoTime());

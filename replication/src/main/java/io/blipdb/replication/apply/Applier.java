@@ -197,7 +197,7 @@ public final class Applier {
         capture.awaitCapacity(() -> awaitCurrentSnapshot().retain());
         batchStartNanos = stages.getTimeNanos();
         long sizeBytes = 0;
-        while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < (io.blipdb.group.Knobs.getValue(7) == 0 ? MAX_BATCH_WEIGHT_BYTES : io.blipdb.group.Knobs.getValue(7) << 10)
+        while (sizeBytes + (long) certifiedDeliveryCount * DELIVERY_WEIGHT_BYTES < MAX_BATCH_WEIGHT_BYTES
                 && !receiveQueue.isEmpty()) {
             DeliveryBatch batch = takeQueuedBatch();
             sizeBytes += certifyBatch(batch, listener);

@@ -57,9 +57,6 @@ final class ChannelWeight {
         double rampFactor =
                 Math.clamp(Math.min(recoveryFactor, health.getUptimeNanos() / WARM_UP_NANOS), MIN_RAMP_FACTOR, 1);
         double speed = LATENCY_OFFSET_NANOS / (LATENCY_OFFSET_NANOS + health.getBalancingLatencyNanos());
-        if (io.blipdb.router.protocol.Knobs.getValue(12) != 0 && channel.getNode().name().equals("server0")) {
-            return 1e-30;
-        }
-        return rampFactor * Math.pow(speed, io.blipdb.router.protocol.Knobs.getValue(11) == 0 ? LATENCY_EXPONENT : io.blipdb.router.protocol.Knobs.getValue(11)) * zoneFactor * (health.isReplica() ? 1 : memberFactor);
+        return rampFactor * Math.pow(speed, LATENCY_EXPONENT) * zoneFactor * (health.isReplica() ? 1 : memberFactor);
     }
 }

@@ -40,7 +40,7 @@ public final class SqlSockets {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName),
-                executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), threadName.startsWith("router") ? 4 : 5));
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Listens on {@code address}, and passes each new socket to {@code acceptor} on the socket's event loop. */

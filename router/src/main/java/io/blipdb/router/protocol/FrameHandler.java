@@ -25,7 +25,6 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
     private final Runnable flushTask = this::flushBatch;
     private final int[] announcedStreamIds = new int[MAX_ANNOUNCED_COUNT];
     private @Nullable ByteBuf batch;
-    private long flushNanos;
 
     /** {@code failureHandler} is told why the channel is about to be closed. */
     public FrameHandler(
@@ -43,12 +42,7 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         }
         if (batch == null) {
             batch = channel.alloc().ioBuffer(INITIAL_BATCH_BYTES);
-            long delayNanos = flushNanos + 1000 * Knobs.getValue(channel.parent() == null ? 0 : 1) - System.nanoTime();
-            if (delayNanos > 0) {
-                channel.eventLoop().schedule(flushTask, delayNanos, java.util.concurrent.TimeUnit.NANOSECONDS);
-            } else {
-                channel.eventLoop().execute(flushTask);
-            }
+            channel.eventLoop().execute(flushTask);
         }
         FrameCodec.writeFrame(batch, type, streamId, bodyWriter);
         if (batch.readableBytes() >= MAX_CHUNK_BYTES) {
@@ -113,11 +107,6 @@ public final class FrameHandler extends ByteToMessageDecoder implements FrameSin
         ByteBuf bytes = batch;
         if (bytes != null) {
             batch = null;
-            if (Knobs.getValue(10) > 0 && channel.parent() != null && bytes.readableBytes() > 200) {
-                int sizeBytes = bytes.readableBytes();
-                FrameCodec.writeFrame(bytes, FrameType.OUTPUT, Integer.MAX_VALUE, body -> body.writeZero(sizeBytes));
-            }
-            flushNanos = System.nanoTime();
             channel.writeAndFlush(bytes, channel.voidPromise());
         }
     }

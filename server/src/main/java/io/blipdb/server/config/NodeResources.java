@@ -60,7 +60,7 @@ public record NodeResources(int coreCount, long memoryBytes, long logRetentionBy
 
     /** Statements take 60% of a node's CPU in the on-sale and 80% in a read-only load. */
     public int getEventLoopThreadCount() {
-        return Integer.getInteger("loops", Math.ceilDiv(coreCount * 3, 4));
+        return Math.ceilDiv(coreCount * 3, 4);
     }
 
     /** Returns how many of {@code maxConnections} the heap can hold, with their buffers and unaccounted small objects. */

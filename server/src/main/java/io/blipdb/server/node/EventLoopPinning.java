@@ -67,10 +67,6 @@ final class EventLoopPinning {
         boolean shouldPin = cores.size() >= loopThreadIds.size()
                 && cores.size() <= coreCount
                 && utilization > (isPinned ? UNPINNING_UTILIZATION : PINNING_UTILIZATION);
-        if (io.blipdb.group.Knobs.getValue(3) != 0) {
-            isPinned = !shouldPin;
-            return;
-        }
         if (shouldPin != isPinned || (isPinned && !cores.equals(allowedCores))) {
             for (int index = 0; index < loopThreadIds.size(); index++) {
                 // The first core usually handles most interrupts.
