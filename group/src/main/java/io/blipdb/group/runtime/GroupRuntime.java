@@ -1,5 +1,6 @@
 package io.blipdb.group.runtime;
 
+import java.util.concurrent.Executor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupConfig;
@@ -90,6 +91,11 @@ public final class GroupRuntime implements Closeable {
      */
     public void prioritizeThreads(Runnable priorityRaiser) {
         loop.prioritizeThreads(priorityRaiser);
+    }
+
+    /** Returns the executors of the group's thread and of the log writer, through which every commit passes. */
+    public List<Executor> listSerialThreads() {
+        return List.of(loop, writer);
     }
 
     public ProtocolGroup getGroup() {

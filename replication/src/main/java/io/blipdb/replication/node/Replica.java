@@ -15,6 +15,7 @@ import io.blipdb.storage.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
@@ -63,6 +64,11 @@ public final class Replica implements AutoCloseable {
         replica.core.start();
         replica.threads.scheduleTicks(replica.core::onTick);
         return replica;
+    }
+
+    /** Returns the executor of the thread that certifies every delivery. */
+    public Executor getApplyThread() {
+        return threads.getApplyThread();
     }
 
     public TransactionManager getTransactionManager() {

@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import java.util.concurrent.Executor;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
@@ -41,6 +42,10 @@ final class ReplicaThreads {
                 Ticker.systemTicker(),
                 firstUniqueId,
                 failureHandler);
+    }
+
+    Executor getApplyThread() {
+        return applyThread;
     }
 
     void scheduleTicks(Runnable tick) {

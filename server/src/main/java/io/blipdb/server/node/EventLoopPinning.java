@@ -10,16 +10,19 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each event loop a core of its own while the node is busy. Linux then hardly searches for an idle core when it wakes a
- * thread, so loops wait for each other beside idle cores (journal/thread-placement.md). At a low load that search does better.
+ * Gives each event loop a core of its own while the node is busy, and likewise the serial threads if enough cores remain. Linux
+ * then hardly searches for an idle core when it wakes a thread, so these wait for each other beside idle cores
+ * (journal/thread-placement.md). At a low load that search does better.
  */
 final class EventLoopPinning {
     private static final Logger LOGGER = LoggerFactory.getLogger(EventLoopPinning.class);
@@ -32,6 +35,10 @@ final class EventLoopPinning {
 
     private final ThreadAffinity affinity = new ThreadAffinity();
     private final List<Integer> loopThreadIds;
+
+    /** The threads of one list share a core. */
+    private final List<List<Integer>> serialThreadIds = new ArrayList<>();
+
     private final int coreCount;
     private Set<Integer> knownThreadIds = ThreadAffinity.listThreadIds();
     private List<Integer> allowedCores = List.of();
@@ -39,21 +46,30 @@ final class EventLoopPinning {
     private boolean isPinned;
 
     /** A process that may run on more than {@code coreCount} cores shares them with others, and is never pinned. */
-    EventLoopPinning(List<? extends Executor> eventLoops, int coreCount) throws IOException {
+    EventLoopPinning(List<? extends Executor> eventLoops, List<List<Executor>> serialThreads, int coreCount)
+            throws IOException, InterruptedException {
         this.coreCount = coreCount;
-        loopThreadIds = eventLoops.stream()
-                .map(loop -> CompletableFuture.supplyAsync(ThreadAffinity::getCurrentThreadId, loop)
-                        .join())
-                .toList();
+        loopThreadIds = readThreadIds(eventLoops);
+        for (List<Executor> threads : serialThreads) {
+            serialThreadIds.add(readThreadIds(threads));
+        }
     }
 
-    /** Does nothing outside Linux. */
-    static Closeable start(List<? extends Executor> eventLoops, int coreCount) throws IOException {
+    /** Does nothing outside Linux. Each executor has one thread, and those of one list of {@code serialThreads} share a core. */
+    static Closeable start(List<? extends Executor> eventLoops, List<List<Executor>> serialThreads, int coreCount) {
         if (!Files.isDirectory(ThreadAffinity.THREAD_DIRECTORY)) {
             return () -> {};
         }
-        var pinning = new EventLoopPinning(eventLoops, coreCount);
-        Thread thread = Thread.ofPlatform().name("loop-pinning").daemon().start(pinning::runUpdates);
+        // A serial thread may be waiting for the disk, so the caller does not wait for its id.
+        Thread thread = Thread.ofPlatform().name("loop-pinning").daemon().start(() -> {
+            try {
+                new EventLoopPinning(eventLoops, serialThreads, coreCount).runUpdates();
+            } catch (IOException failure) {
+                LOGGER.warn("The threads cannot be pinned to cores", failure);
+            } catch (InterruptedException _) {
+                // The node is stopping.
+            }
+        });
         return () -> {
             thread.interrupt();
             Uninterruptibles.joinUninterruptibly(thread);
@@ -74,6 +90,12 @@ final class EventLoopPinning {
                         loopThreadIds.get(index),
                         shouldPin ? List.of(cores.reversed().get(index)) : cores);
             }
+            boolean hasSpareCores = cores.size() >= loopThreadIds.size() + serialThreadIds.size();
+            for (int index = 0; index < serialThreadIds.size(); index++) {
+                for (int threadId : serialThreadIds.get(index)) {
+                    affinity.setCores(threadId, shouldPin && hasSpareCores ? List.of(cores.get(index)) : cores);
+                }
+            }
         }
         // A thread inherits the affinity of the one that starts it.
         Set<Integer> threadIds = ThreadAffinity.listThreadIds();
@@ -85,23 +107,28 @@ final class EventLoopPinning {
         isPinned = shouldPin;
     }
 
-    private void runUpdates() {
+    private static List<Integer> readThreadIds(List<? extends Executor> threads) throws InterruptedException {
+        BlockingQueue<Integer> replies = new LinkedBlockingQueue<>();
+        List<Integer> threadIds = new ArrayList<>();
+        for (Executor thread : threads) {
+            thread.execute(() -> replies.add(ThreadAffinity.getCurrentThreadId()));
+            threadIds.add(replies.take());
+        }
+        return threadIds;
+    }
+
+    private void runUpdates() throws InterruptedException {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        try {
-            while (true) {
-                long startNanos = System.nanoTime();
-                long startCpuNanos = system.getProcessCpuTime();
-                Thread.sleep(UPDATE_INTERVAL);
-                try {
-                    updateAffinities(
-                            (double) (system.getProcessCpuTime() - startCpuNanos) / (System.nanoTime() - startNanos));
-                } catch (IOException | UncheckedIOException failure) {
-                    // Such as a lack of file descriptors, which passes.
-                    LOGGER.debug("The affinities of the threads were not updated", failure);
-                }
+        while (true) {
+            long startNanos = System.nanoTime();
+            long startCpuNanos = system.getProcessCpuTime();
+            Thread.sleep(UPDATE_INTERVAL);
+            try {
+                updateAffinities((double) (system.getProcessCpuTime() - startCpuNanos) / (System.nanoTime() - startNanos));
+            } catch (IOException | UncheckedIOException failure) {
+                // Such as a lack of file descriptors, which passes.
+                LOGGER.debug("The affinities of the threads were not updated", failure);
             }
-        } catch (InterruptedException _) {
-            // The node is stopping.
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.blipdb.server.node;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
@@ -140,7 +141,7 @@ public final class Node {
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
         closer.register(engine::awaitLockTakeovers);
         closer.register(sqlServer::close);
-        closer.register(EventLoopPinning.start(sqlServer.listEventLoops(), resources.coreCount()));
+        closer.register(EventLoopPinning.start(sqlServer.listEventLoops(), List.of(List.of(replica.getApplyThread()), runtime.listSerialThreads()), resources.coreCount()));
         startAdminServer(engine, timeline);
         closer.register(warmUpCloser);
         ActivityCounter activity = new ActivityCounter();

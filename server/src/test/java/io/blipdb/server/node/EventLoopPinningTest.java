@@ -1,5 +1,9 @@
 package io.blipdb.server.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -35,7 +39,7 @@ class EventLoopPinningTest {
 
     @Test
     void eachLoopHasItsOwnCoreOnlyWhileTheNodeIsBusy() throws Exception {
-        var pinning = new EventLoopPinning(List.of(firstLoop, secondLoop), cores.size());
+        var pinning = new EventLoopPinning(List.of(firstLoop, secondLoop), List.of(), cores.size());
         holdUtilization(pinning, 0.3);
         assertThat(readCoresOf(firstLoop)).isEqualTo(cores);
 
@@ -50,8 +54,42 @@ class EventLoopPinningTest {
     }
 
     @Test
+    void serialThreadsShareACoreWithoutALoopOnlyWhileTheNodeIsBusy() throws Exception {
+        var pinning = new EventLoopPinning(List.of(firstLoop), List.of(List.of(secondLoop, childThread)), cores.size());
+
+        holdUtilization(pinning, 0.6);
+        assertThat(readCoresOf(firstLoop)).containsExactly(cores.getLast());
+        assertThat(readCoresOf(secondLoop)).containsExactly(cores.getFirst());
+        assertThat(readCoresOf(childThread)).containsExactly(cores.getFirst());
+
+        holdUtilization(pinning, 0.1);
+        assertThat(readCoresOf(secondLoop)).isEqualTo(cores);
+        assertThat(readCoresOf(childThread)).isEqualTo(cores);
+    }
+
+    @Test
+    void serialThreadsKeepAllCoresIfTheLoopsLeaveTooFew() throws Exception {
+        List<List<Executor>> serialThreads = Collections.nCopies(cores.size(), List.of(secondLoop));
+
+        holdUtilization(new EventLoopPinning(List.of(firstLoop), serialThreads, cores.size()), 1);
+
+        assertThat(readCoresOf(firstLoop)).containsExactly(cores.getLast());
+        assertThat(readCoresOf(secondLoop)).isEqualTo(cores);
+    }
+
+    @Test
+    void stalledSerialThreadDelaysNeitherTheStartNorTheStop() throws Exception {
+        var request = new CountDownLatch(1);
+        Executor stalledThread = _ -> request.countDown();
+
+        try (var _ = EventLoopPinning.start(List.of(firstLoop), List.of(List.of(stalledThread)), cores.size())) {
+            assertThat(request.await(1, TimeUnit.MINUTES)).isTrue();
+        }
+    }
+
+    @Test
     void threadThatAPinnedLoopStartsGetsAllCores() throws Exception {
-        var pinning = new EventLoopPinning(List.of(firstLoop), cores.size());
+        var pinning = new EventLoopPinning(List.of(firstLoop), List.of(), cores.size());
         holdUtilization(pinning, 1);
         assertThat(firstLoop.submit(() -> readCoresOf(childThread)).get()).hasSize(1);
 
@@ -63,7 +101,7 @@ class EventLoopPinningTest {
 
     @Test
     void nodeThatSharesItsCoresIsNotPinned() throws Exception {
-        holdUtilization(new EventLoopPinning(List.of(firstLoop), cores.size() - 1), 1);
+        holdUtilization(new EventLoopPinning(List.of(firstLoop), List.of(), cores.size() - 1), 1);
 
         assertThat(readCoresOf(firstLoop)).isEqualTo(cores);
     }
