@@ -34,3 +34,22 @@ That machine's loops hardly wait, so it shows only that pinning does no harm. It
 A cache miss woke a carrier, and then the timer thread, because an idle worker waited with a timeout. That was 17% of the workers' samples. The pool now limits the count of idle workers instead.
 
 The 39 carriers stay. They waited for 2.0 cores at 11,000 misses a second, which is 0.2 ms for each, and reads from a real disk need the concurrency.
+
+## The serial threads
+
+The guests' kernel puts a woken thread on a core that is already running. On a saturated node the pinned loops still waited for 1.7 to 2.1 cores, behind the apply, group and log threads among others, which preempt them at nice -10.
+[Variants took turns](pacing-of-event-loops.md#method) on five 8-core machines. The figures are changes in % against pinned loops alone, with their standard errors.
+
+| Placement on the two cores without a loop | Rate at saturation | Write p99 |
+|---|--:|--:|
+| Apply and write thread on one, group thread and log writer on the other | +5.2 (2.5); +6.5 (1.4) | +10.5 (9.8); −7.7 (5.1) |
+| All four on both cores | +0.8 (1.6) | −8.3 (5.9) |
+| The first row, with the drain, compaction and the compiler on those cores too | +7.4 (1.5) | −19.4 (2.7) |
+| **The first row with the write thread left free**, against that row | +1.5 (1.5) | +1.5 (2.3) |
+| That with only three nodes, against pinned loops alone | +0.2 (2.4) | −9.7 (4.5) |
+
+At 18,000/s the first row lowered the write p50 by 5.5% (6.8) and the read p50 by 5.1% (2.4). The third row's drain and compaction did half of their work in its slices, so its gain was deferred work.
+The write thread stays free, since sharing a core with it raised apply's queue from 3 to 5 ms, and a catch-up needs both at full speed.
+
+Without a gain beyond 1.5 standard errors: nice -10 or slices of 0.5 ms for the loops, `SCHED_BATCH` for the store's threads, and pinning the routers' threads.
+A node with fewer than 8 cores has at most one without a loop, and pins no serial thread.

@@ -1,6 +1,5 @@
 package io.blipdb.group.runtime;
 
-import java.util.concurrent.Executor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupConfig;
@@ -23,6 +22,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

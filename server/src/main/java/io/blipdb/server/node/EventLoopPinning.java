@@ -124,7 +124,8 @@ final class EventLoopPinning {
             long startCpuNanos = system.getProcessCpuTime();
             Thread.sleep(UPDATE_INTERVAL);
             try {
-                updateAffinities((double) (system.getProcessCpuTime() - startCpuNanos) / (System.nanoTime() - startNanos));
+                updateAffinities(
+                        (double) (system.getProcessCpuTime() - startCpuNanos) / (System.nanoTime() - startNanos));
             } catch (IOException | UncheckedIOException failure) {
                 // Such as a lack of file descriptors, which passes.
                 LOGGER.debug("The affinities of the threads were not updated", failure);

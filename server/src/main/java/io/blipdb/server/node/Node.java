@@ -1,6 +1,5 @@
 package io.blipdb.server.node;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
@@ -44,6 +43,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -141,7 +141,10 @@ public final class Node {
         sqlServer = MySqlServer.start(engine, serverOptions.apply(replica.getChannels()));
         closer.register(engine::awaitLockTakeovers);
         closer.register(sqlServer::close);
-        closer.register(EventLoopPinning.start(sqlServer.listEventLoops(), List.of(List.of(replica.getApplyThread()), runtime.listSerialThreads()), resources.coreCount()));
+        closer.register(EventLoopPinning.start(
+                sqlServer.listEventLoops(),
+                List.of(List.of(replica.getApplyThread()), runtime.listSerialThreads()),
+                resources.coreCount()));
         startAdminServer(engine, timeline);
         closer.register(warmUpCloser);
         ActivityCounter activity = new ActivityCounter();
