@@ -46,6 +46,32 @@ No p99 changed by twice its standard error. In the open loop, starved clients we
 
 The search for orphans, and snapshots for the lock of a counter, followed the second profile and were not timed. They were 2.6% of the applier's time, and 1.3 points of the loops' remaining 2.
 
+## Other loads
+
+Two clusters of three nodes, before and after, shared six busy cores over loopback. They were still compiling, and a rate varied by a factor of two within a run, so these show only that nothing has collapsed. A second figure is a longer run.
+
+| Transactions/s | Before | After |
+|---|--:|--:|
+| The on-sale on 12 routed connections | 258 | 272 |
+| General admission | 779; 855 | 675; 816 |
+| Best available seats | 1,233; 713 | 1,150; 1,290 |
+| A foreign key to the event | 2,028; 1,337 | 1,857; 1,534 |
+| Lock and count | 237 | 240 |
+| Load, then a counter | 266 | 268 |
+| A chosen seat | 5,392 | 5,093 |
+| A locking call | 1,413 | 1,186 |
+
+## What was not built
+
+Shares of the loops' CPU time in the first profile. Each is below what two builds can be told apart by.
+
+| Suspect | Share |
+|---|--:|
+| Column definitions | 0.2% |
+| The session's state for the router | 1.2% |
+| Starting a worker after a cache miss | About 2%. The workers are 9% of the node, of which RocksDB is half, and parking a fifth. |
+| Allocation, at about 60 KB a transaction | No site has 5% of the bytes, and [27 KB more cost 1.4%](statement-path.md#wrong-guesses). |
+
 ## The rounds of the on-sale
 
 Counted through a router on three idle nodes, for 200 of each. The router answers `BEGIN`.

@@ -26,3 +26,12 @@ Five nodes of two cores behind three routers, on loopback, in a closed loop of 4
 
 The medians differ by 2%, and each commit's range is over 20%, so a small cost would not show. Blips, latency, delayed links and stored procedures were not measured, nor were the later fixes of calls and reservations.
 On three starved cores, calls had 3 to 43% less throughput than on 0.4.0 in five pairs of runs.
+
+`scripts/measure-event-loop` then ran the release beside later commits, at the same time. The figures are a saturated loop's user time for a routed transaction with its reads, in µs.
+
+| | 5dee1c59 | Later |
+|---|--:|--:|
+| 27454346, six intervals without a profiler | 179, 167, 181, 146, 140, 159 | 191, 167, 191, 146, 142, 162 |
+| With [a monitor for each transaction](blocked-event-loops.md), the last six intervals | 198, 203, 194, 220, 195, 192 | 191, 201, 191, 210, 202, 185 |
+
+So the fixes cost the loops about 3%, and the second row is 2% below the release, which is within the noise. The profiles showed no budget, interruption check, parent lock or audit hook among the methods that grew by 0.7% of the loop or more.

@@ -125,6 +125,18 @@ compilation. Few are in the executor: most are in the group, and in the Netty an
 exempted, even if the limit were a per-method option, and a warm-up would have to rehearse each fault over real TLS connections, in idle time that
 a node may never have. The gain would be about 3% of a node's CPU. **Both are not achieved; the flags stay.**
 
+## Keeping only some traps
+
+Three nodes ran at once under `scripts/measure-event-loop`. Figures are a saturated loop's user time for a transaction, in µs, in the last four intervals.
+
+| Options | Result | The launcher's, at the same time |
+|---|---|---|
+| The default trap limits | 146, 148, 135, 149; in another run 160, 148, 170, 153 | 166, 177, 157, 182; 166, 173, 180, 175 |
+| `-XX:-OmitStackTraceInFastThrow`. The guess was that a limit of 0 inlines a throw at every null and range check, which this replaces by a trap that no blip takes. | 165, 168, 156, 172; in another run 198, 223, 194, 191 | 166, 177, 157, 182; 191, 210, 202, 185 |
+| The default limits with `-XX:-UseInterpreter`, which only keeps the branches that were never taken | 6,063, 2,002, 748, 425: still cold after two minutes | 166, 173, 180, 175 |
+
+The limits cost about 12% of a loop, and neither option recovers that.
+
 ## Huge pages for the heap
 
 ZGC's heap is shared memory, for which distributions turn huge pages off. `MADV_COLLAPSE` lets a process ask for them, so `HeapPrefaulter` now does.
