@@ -34,13 +34,14 @@ The election and the heap's growth do not show. In the last phase a node's cores
 |---|---|
 | `TieredOldPercentage` out of reach | Local commits in the first 10 s: 36,300 / 34,100 against 22,700 / 31,300. The compiler needs a tenth less CPU. |
 | The warm-up runs during the recovery, on four cores or more | In addition: 41,600 / 40,800. Without the first change it was unclear, at 34,900 / 23,200. Four clients instead of two gave 41,900 / 36,300. |
+| Compaction has a budget from the start. It had none until the first flush, and repeats the work that the crash interrupted. | On the five machines it took 4.5 to 8.6 s of a node's CPU in the first 24 s, against 11 to 21. One run without only this change had 17 s, and 106,000 commits in 25 s. |
 | One round of key derivation in Netty's in-memory key stores | An empty node is ready after 2.9 s against 3.2, as medians of five |
 
 HotSpot runs a method without profiling while the optimizing compiler's queue is long. But it exempts *old* methods, which are those with 2,000 calls, so under load the rule applied to nothing that mattered. That is why
 `Tier3DelayOn` [had gained nothing](warm-up.md#a-second-attempt-at-the-first-seconds). The final code is as fast. As members of one cluster on the same cores, the event loops' user time from second 50 to 80 was 14.96 and 13.66 s with the option,
 against 14.90 and 13.68.
 
-On the five machines, in the order of the runs. The new build also limited compaction from the start.
+On the five machines, in the order of the runs.
 
 | | Thousands of commits in the first 25 s | Seconds until 18,000/s | Until 75% of the final rate |
 |---|---|---|---|

@@ -2,6 +2,7 @@ package io.blipdb.storage.rocks;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.storage.CheckpointFormat;
 import io.blipdb.storage.Directories;
@@ -67,8 +68,24 @@ public final class RocksStore implements Store {
     public static RocksStore open(Path directory, RocksSettings settings, Consumer<DiskSpace> spaceListener) {
         RocksLibrary.loadLibrary();
         var store = new RocksStore(directory, settings, spaceListener);
+        store.limitInitialCompaction();
         store.spaceGovernor.start();
         return store;
+    }
+
+    /** Until the first flush sets a budget, compaction would take whole cores from the replay and the JIT compiler. */
+    private void limitInitialCompaction() {
+        if (getDurableSeqno() > 0) {
+            database.execute(rocks -> {
+                rateLimit.recordFlush(rocks, 0);
+                return true;
+            });
+        }
+    }
+
+    @VisibleForTesting
+    long getCompactionBytesPerSecond() {
+        return rateLimit.getBytesPerSecond();
     }
 
     /** Verifies {@code backup}, copies it into {@code directory}, which must hold no store, and returns its seqno. */
