@@ -11,7 +11,7 @@
 | `COLLATE` inside the cast | MySQL rejects it, and MariaDB drops it. |
 | A built-in function around `CAST(...) COLLATE c`, with 17 argument patterns for each | None returns `c` without being explicit. Subqueries and derived tables stay explicit too. |
 | `REPLACE('a', 'a', cast)` | Coercible on MySQL, so it loses to every column. No effect on MariaDB. |
-| A subquery on `JSON_TABLE` with a column of that collation | Exact on both. Not built: every cast would become a dependent subquery, also in join conditions and grouping keys. |
+| A subquery on `JSON_TABLE` with a column of that collation | Exact on both. Not built for operands: every cast would become a dependent subquery, also in join conditions and grouping keys. |
 | `COLLATE` after the cast | Kept by both, but it overrides a binary or explicit operand. |
 
 **Fix.** `LoggedViewQuery` adds `COLLATE` after each such cast, and plans the view with those clauses. If an expression, a comparison or a set operation then has another collation, it finds the
@@ -21,6 +21,4 @@ responsible casts by bisection and leaves them alone. They yield to a stronger o
 
 **Cost.** While the binary log is on, a view's definition is planned once more, or twice if it needs a clause. The bisection is limited to 256 plannings, beyond which the statement gets 1235.
 
-**Open.** A cast that is a result column stays explicit for the queries of the view. `name = BINARY 'A'`, or a comparison with a `_bin` column, then uses the cast's collation, which was right before this fix
-(`cast_of_replica_view_overrides_collation`). Without the clause, the more common filters by a literal and joins with a default column are wrong or fail. Only the `JSON_TABLE` form would get both right.
-The keys of `ROLLUP` get no clause on MariaDB, which would then return the last group's value instead of NULL.
+The clause [also reached the view's queries](cast-of-replica-view-overrides-collation.md), so result columns now use a variant of the `JSON_TABLE` form.

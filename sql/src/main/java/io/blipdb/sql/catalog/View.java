@@ -43,13 +43,17 @@ public record View(
     }
 
     public View withQueryText(String newText) {
+        return withQuery(newText, algorithm);
+    }
+
+    public View withQuery(String newText, String newAlgorithm) {
         return new View(
                 name,
                 newText,
                 defaultDatabase,
                 columnNames,
                 queryColumnNames,
-                algorithm,
+                newAlgorithm,
                 definer,
                 invokerSecurity,
                 checkOption,

@@ -86,7 +86,7 @@ final class CreateViewStatement {
             context.logView(
                     editor,
                     () -> CreateStatementText.formatViewReplacement(
-                            view.withQueryText(LoggedViewQuery.formatQuery(view, catalog, manager))));
+                            LoggedViewQuery.rewriteView(view, catalog, manager)));
             return () -> ProgramStatements.noteMissingDefiner(view.definer(), catalog, context);
         });
         addNotes.run();

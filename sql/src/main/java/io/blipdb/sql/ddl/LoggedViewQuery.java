@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Equivalence;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.blipdb.replication.TransactionManager;
@@ -34,13 +33,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds COLLATE clauses to the query of a logged view where the replica would use another collation than the cluster. A replica
  * stores a cast with its character set alone, and MariaDB gets a view of the default collation under {@code utf8mb4_general_ci}.
  *
  * <p>An explicit collation overrides all others. So a clause is added only if planning shows that it changes no collation here.
- * Otherwise the operand yields to a stronger one, as it does on the replica.
+ * Otherwise the operand yields to a stronger one, as it does on the replica. {@link ImplicitSelectItems} keeps the clause of a cast
+ * from reaching an outer query.
  */
 final class LoggedViewQuery {
     private static final int MAX_PLANNING_COUNT = 256;
@@ -59,9 +60,6 @@ final class LoggedViewQuery {
     /** The expressions that must stay equal to their repetitions, such as the parts of a grouping key. */
     private final Set<ExpressionNode> sharedNodes = new HashSet<>();
 
-    /** With COLLATE in a key of ROLLUP, MariaDB returns the last group's value instead of NULL. */
-    private final Set<ExpressionNode> excludedNodes = Sets.newIdentityHashSet();
-
     /** The operands that need a clause. Those of one list get it together. */
     private final Map<Equivalence.Wrapper<Object>, List<ExpressionNode>> candidateGroups = new LinkedHashMap<>();
 
@@ -77,41 +75,60 @@ final class LoggedViewQuery {
         original = planQuery(explicitCollations);
     }
 
-    /** Returns the query text of {@code view} for the binary log of {@code catalog}. */
-    static String formatQuery(View view, Catalog catalog, TransactionManager manager) {
-        return new LoggedViewQuery(view, catalog, manager).buildText();
+    /** Returns {@code view} as the binary log of {@code catalog} defines it. */
+    static View rewriteView(View view, Catalog catalog, TransactionManager manager) {
+        var query = new LoggedViewQuery(view, catalog, manager);
+        return view.withQuery(query.buildText(), query.selectAlgorithm());
+    }
+
+    /** By default MySQL materializes a view whose items contain a subquery, also that of another view, and then cannot update it. */
+    private String selectAlgorithm() {
+        return dialect == Dialect.MYSQL
+                        && view.algorithm().equals("UNDEFINED")
+                        && original.getNodes().stream().anyMatch(this::isCastLosingCollation)
+                ? "MERGE"
+                : view.algorithm();
     }
 
     private String buildText() {
         streamGroupingKeys().flatMap(LoggedViewQuery::streamDescendants).forEach(sharedNodes::add);
         original.getNodes().stream().filter(node -> !original.isBound(node)).forEach(sharedNodes::add);
         if (dialect == Dialect.MARIADB) {
-            streamRollupKeys().flatMap(LoggedViewQuery::streamDescendants).forEach(excludedNodes::add);
             original.getNodes().forEach(this::addComparison);
             addSortedLiterals();
         }
-        original.getNodes().forEach(this::addCast);
+        original.getNodes().stream().filter(this::isCastLosingCollation).forEach(cast -> addCandidate(cast, cast));
         acceptGroups(List.copyOf(candidateGroups.values()));
         explicitCollations.forEach((operand, collation) -> rewriter.addCollation(
                 operand,
                 // A function such as HEX has the character set of the session that reads the view.
                 operand instanceof ExpressionNode.Cast || isStringLiteral(operand) ? null : collation.getCharacterSet(),
                 dialect.getCollationName(collation)));
+        new ImplicitSelectItems(rewriter, dialect, this::findImplicitCollation).convertItems();
+        if (dialect == Dialect.MARIADB) {
+            // MariaDB matches an edited key with its item only by position. Otherwise ROLLUP returns the last group's
+            // value for NULL.
+            original.getItemKeys()
+                    .forEach(key -> rewriter.replaceKeyOfEditedItem(key.key(), key.item(), key.itemIndex() + 1));
+        }
         return rewriter.buildText();
+    }
+
+    /** Returns the collation of the select {@code item} if it is implicit and can come from a cast that loses it, or else null. */
+    private @Nullable Collation findImplicitCollation(ExpressionNode item) {
+        Expression expression = original.findExpression(item);
+        return expression != null
+                        && expression.type().family() == TypeFamily.STRING
+                        && expression.coercibility() == Coercibility.IMPLICIT
+                        && streamDescendants(item)
+                                .filter(this::isCastLosingCollation)
+                                .anyMatch(cast -> original.findCollation(cast) == original.findCollation(item))
+                ? expression.type().collation()
+                : null;
     }
 
     private Stream<ExpressionNode> streamGroupingKeys() {
         return rewriter.streamNodes(QueryBody.Select.class).flatMap(select -> select.groupBy().stream());
-    }
-
-    /** A key can also be the alias or position of a select item. */
-    private Stream<ExpressionNode> streamRollupKeys() {
-        return rewriter.streamNodes(QueryBody.Select.class)
-                .filter(QueryBody.Select::withRollup)
-                .flatMap(select -> Stream.concat(
-                        select.groupBy().stream(),
-                        ViewExpressions.listItems(select).stream()
-                                .filter(item -> !ExpressionNodes.containsMatch(item, ExpressionNodes::combinesRows))));
     }
 
     /** Includes {@code node}. */
@@ -119,13 +136,11 @@ final class LoggedViewQuery {
         return Streams.stream(Traverser.forTree(ExpressionNodes::getChildren).depthFirstPreOrder(node));
     }
 
-    private void addCast(ExpressionNode node) {
+    private boolean isCastLosingCollation(ExpressionNode node) {
         Expression cast = node instanceof ExpressionNode.Cast ? original.findExpression(node) : null;
-        if (cast != null
+        return cast != null
                 && cast.type().family() == TypeFamily.STRING
-                && !dialect.keepsCastCollation(cast.type().collation())) {
-            addCandidate(node, node);
-        }
+                && !dialect.keepsCastCollation(cast.type().collation());
     }
 
     /** One explicit operand decides a comparison that involves no column. */
@@ -184,7 +199,7 @@ final class LoggedViewQuery {
     }
 
     private void addCandidate(ExpressionNode owner, ExpressionNode operand) {
-        if (rewriter.canAddCollation(operand) && !excludedNodes.contains(operand)) {
+        if (rewriter.canAddCollation(operand)) {
             Equivalence<Object> equivalence =
                     sharedNodes.contains(owner) ? Equivalence.equals() : Equivalence.identity();
             candidateGroups

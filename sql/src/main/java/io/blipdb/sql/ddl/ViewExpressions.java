@@ -15,6 +15,7 @@ import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
+import io.blipdb.sql.planner.query.GroupingKeyListener;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
 import java.util.ArrayList;
@@ -29,7 +30,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The bound expressions of a view's query, from one planning in which chosen nodes have an explicit collation. */
-final class ViewExpressions extends ViewDescriber {
+final class ViewExpressions extends ViewDescriber implements GroupingKeyListener {
+    /** A grouping key that denotes the select item with the zero-based {@code itemIndex}. */
+    record ItemKey(ExpressionNode key, ExpressionNode item, int itemIndex) {}
+
     private static final ImmutableSet<String> COMPARING_FUNCTIONS = ImmutableSet.of(
             "FIELD",
             "FIND_IN_SET",
@@ -54,6 +58,7 @@ final class ViewExpressions extends ViewDescriber {
 
     private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
     private final List<ExpressionNode> nodes = new ArrayList<>();
+    private final List<ItemKey> itemKeys = new ArrayList<>();
 
     private ViewExpressions(
             QueryRewriter rewriter,
@@ -92,6 +97,15 @@ final class ViewExpressions extends ViewDescriber {
         expressionsByValue.putIfAbsent(node, expression);
         addNode(node);
         return expression;
+    }
+
+    @Override
+    public void recordGroupingKey(ExpressionNode key, ExpressionNode item, int itemIndex) {
+        itemKeys.add(new ItemKey(key, item, itemIndex));
+    }
+
+    List<ItemKey> getItemKeys() {
+        return itemKeys;
     }
 
     private void addNode(ExpressionNode node) {

@@ -36,6 +36,12 @@ final class ExpressionParser {
         return parseLogical(tokens, LogicalOperator.OR);
     }
 
+    /** Parses the expression of a result column or a grouping key, whose text a {@link QueryRewriter} can then replace. */
+    static ExpressionNode parseTrackedExpression(TokenCursor tokens) {
+        int start = tokens.peek().start();
+        return tokens.recordExpression(parseExpression(tokens), start);
+    }
+
     /** Parses {@code keyword expression} if {@code keyword} is present. */
     static @Nullable ExpressionNode parseClause(TokenCursor tokens, String keyword) {
         return tokens.accept(keyword) ? parseExpression(tokens) : null;

@@ -136,7 +136,7 @@ final class QueryParser {
             return unwrap(tokens.parseParenthesized(QueryParser::parseQueryExpression));
         }
         if (tokens.accept("VALUES")) {
-            return parseValueRows(tokens);
+            return tokens.parseTracked(QueryParser::parseValueRows);
         }
         if (tokens.isAt("TABLE")) {
             AllColumns wildcard = tokens.parseTracked(_ -> {
@@ -153,7 +153,7 @@ final class QueryParser {
     private static ValueRows parseValueRows(TokenCursor tokens) {
         List<List<ExpressionNode>> rows = tokens.parseList(_ -> {
             tokens.expect("ROW");
-            return tokens.parseParenthesizedList(ExpressionParser::parseExpression);
+            return tokens.parseParenthesizedList(ExpressionParser::parseTrackedExpression);
         });
         for (int index = 1; index < rows.size(); index++) {
             if (rows.get(index).size() != rows.getFirst().size()) {

@@ -14,10 +14,12 @@ import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.TableReference;
 import io.blipdb.sql.parser.tree.With;
 import io.blipdb.sql.type.CharacterSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ public final class QueryRewriter {
                     .thenComparingInt(TokenCursor.TextRange::end)
                     .reversed());
     private final IdentityHashMap<ExpressionNode, TokenCursor.TextRange> operandRanges = new IdentityHashMap<>();
+    private final IdentityHashMap<ExpressionNode, TokenCursor.TextRange> expressionRanges = new IdentityHashMap<>();
     private int lastNameNumber;
 
     public QueryRewriter(String text) {
@@ -46,6 +49,8 @@ public final class QueryRewriter {
                         operand.node(),
                         getRange(operand),
                         (left, right) -> left.start() > right.start() ? left : right));
+        streamNodes(TokenCursor.WholeExpression.class)
+                .forEach(expression -> expressionRanges.put(expression.node(), getRange(expression)));
     }
 
     public Query getQuery() {
@@ -114,16 +119,55 @@ public final class QueryRewriter {
 
     /** Adds a COLLATE clause to {@code operand}, after a conversion to {@code characterSet} unless that is null. */
     public void addCollation(ExpressionNode operand, @Nullable CharacterSet characterSet, String collationName) {
-        TokenCursor.TextRange range = requireNonNull(operandRanges.get(operand));
-        if (characterSet != null) {
-            insertText(range.start(), " CONVERT(");
-        }
+        surroundRange(
+                requireNonNull(operandRanges.get(operand)),
+                characterSet == null ? "" : " CONVERT(",
+                (characterSet == null ? "" : " USING " + characterSet.getName() + ")") + " COLLATE " + collationName
+                        + " ");
+    }
+
+    /** Puts the {@code expression} of a result column, with its earlier edits, between {@code prefix} and {@code suffix}. */
+    public void surroundExpression(ExpressionNode expression, String prefix, String suffix) {
+        surroundRange(requireNonNull(expressionRanges.get(expression)), prefix, suffix);
+    }
+
+    private void surroundRange(TokenCursor.TextRange range, String prefix, String suffix) {
+        prependText(range.start(), prefix);
         // An alias may be inserted at the end offset.
+        var lastCharacter = new TokenCursor.TextRange(range.end() - 1, range.end());
         replaceRange(
-                new TokenCursor.TextRange(range.end() - 1, range.end()),
-                text.charAt(range.end() - 1)
-                        + (characterSet == null ? "" : " USING " + characterSet.getName() + ")")
-                        + " COLLATE " + collationName + " ");
+                lastCharacter,
+                replacements.getOrDefault(lastCharacter, text.substring(range.end() - 1, range.end())) + suffix);
+    }
+
+    /** Puts {@code select}, with its earlier edits and its own ORDER BY and LIMIT, between {@code prefix} and {@code suffix}. */
+    public void surroundSelect(QueryBody.Select select, String prefix, String suffix) {
+        // A locking clause makes the parser copy the block, but not its items.
+        TokenCursor.TextRange range = streamNodes(Query.class)
+                .filter(parent -> parent.body() instanceof QueryBody.Select body
+                        && getRange(select.items().getFirst())
+                                .equals(ranges.get(body.items().getFirst())))
+                .map(this::getRange)
+                .min(Comparator.comparingInt(TokenCursor.TextRange::start))
+                .orElseGet(() -> getRange(select));
+        prependText(range.start(), prefix);
+        replacements.merge(new TokenCursor.TextRange(range.end(), range.end()), suffix, String::concat);
+    }
+
+    /** Replaces the grouping {@code key} and its edits with {@code position}, if the select list's {@code item} has an edit. */
+    public void replaceKeyOfEditedItem(ExpressionNode key, ExpressionNode item, int position) {
+        TokenCursor.TextRange keyRange = expressionRanges.get(key);
+        TokenCursor.TextRange itemRange = expressionRanges.get(item);
+        if (keyRange != null
+                && itemRange != null
+                && replacements.keySet().stream().anyMatch(range -> isWithin(range, itemRange))) {
+            replacements.keySet().removeIf(range -> isWithin(range, keyRange));
+            replaceRange(keyRange, " " + position + " ");
+        }
+    }
+
+    private static boolean isWithin(TokenCursor.TextRange inner, TokenCursor.TextRange outer) {
+        return outer.start() <= inner.start() && inner.end() <= outer.end();
     }
 
     /** Each enclosing select item keeps its label as an alias, unless MySQL would refuse it. */
@@ -136,17 +180,40 @@ public final class QueryRewriter {
 
     /** Gives {@code item}, which has no alias in the original text, {@code alias}. */
     public void setAlias(SelectItem item, String alias) {
+        insertText(getRange(item).end(), formatAlias(alias));
+    }
+
+    /** Gives {@code items} valid and distinct aliases, and returns them. An item keeps its label if it can. */
+    public List<String> assignDistinctAliases(List<SelectItem.SingleColumn> items) {
+        Set<String> labels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        List<String> aliases = new ArrayList<>();
+        for (SelectItem.SingleColumn item : items) {
+            String alias = SqlText.isValidName(item.label()) && labels.add(item.label())
+                    ? item.label()
+                    : generateName("item_");
+            int expressionEnd =
+                    requireNonNull(expressionRanges.get(item.expression())).end();
+            replacements.put(
+                    new TokenCursor.TextRange(expressionEnd, getRange(item).end()), formatAlias(alias));
+            aliases.add(alias);
+        }
+        return aliases;
+    }
+
+    /** Returns the clause that gives another item the label of {@code item}, or "" if MySQL would refuse that. */
+    public static String formatAlias(SelectItem.SingleColumn item) {
+        return SqlText.isValidName(item.label()) ? formatAlias(item.label()) : "";
+    }
+
+    private static String formatAlias(String alias) {
         // The mysql client changes a raw CR LF of a dump, and only a string can escape it.
-        insertText(
-                getRange(item).end(),
-                " AS " + (alias.contains("\r") ? StoredText.quoteString(alias) : SqlText.quoteIdentifier(alias)));
+        return " AS " + (alias.contains("\r") ? StoredText.quoteString(alias) : SqlText.quoteIdentifier(alias));
     }
 
     /** Returns the select items whose labels contain the text of {@code range}. */
     private Stream<SelectItem.SingleColumn> streamLabeledItems(TokenCursor.TextRange range) {
         return ranges.entrySet().stream()
-                .filter(entry -> entry.getValue().start() <= range.start()
-                        && range.end() <= entry.getValue().end())
+                .filter(entry -> isWithin(range, entry.getValue()))
                 .flatMap(entry ->
                         entry.getKey() instanceof SelectItem.SingleColumn item ? Stream.of(item) : Stream.empty())
                 .filter(SelectItem::hasGeneratedLabel);
@@ -195,6 +262,13 @@ public final class QueryRewriter {
     /** Returns the nodes of {@code type} whose ranges the parser records, in no order. */
     public <T> Stream<T> streamNodes(Class<T> type) {
         return ranges.keySet().stream().filter(type::isInstance).map(type::cast);
+    }
+
+    /** Returns the query blocks in the order of the text. */
+    public List<QueryBody.Select> listSelects() {
+        return streamNodes(QueryBody.Select.class)
+                .sorted(Comparator.comparingInt(select -> getRange(select).start()))
+                .toList();
     }
 
     private <T> Stream<T> streamTables(Class<T> type) {
@@ -277,6 +351,10 @@ public final class QueryRewriter {
 
     private void insertText(int offset, String insertion) {
         replacements.put(new TokenCursor.TextRange(offset, offset), insertion);
+    }
+
+    private void prependText(int offset, String prefix) {
+        replacements.merge(new TokenCursor.TextRange(offset, offset), prefix, (earlier, _) -> prefix + earlier);
     }
 
     public String buildText() {

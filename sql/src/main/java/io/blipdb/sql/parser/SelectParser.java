@@ -67,9 +67,9 @@ final class SelectParser {
         boolean withRollup = tokens.isAt(3, "(") && tokens.acceptSequence("GROUP", "BY", "ROLLUP");
         List<ExpressionNode> groupBy = List.of();
         if (withRollup) {
-            groupBy = tokens.parseParenthesizedList(ExpressionParser::parseExpression);
+            groupBy = tokens.parseParenthesizedList(ExpressionParser::parseTrackedExpression);
         } else if (tokens.acceptSequence("GROUP", "BY")) {
-            groupBy = tokens.parseList(ExpressionParser::parseExpression);
+            groupBy = tokens.parseList(ExpressionParser::parseTrackedExpression);
             withRollup = tokens.acceptSequence("WITH", "ROLLUP");
         }
         ExpressionNode having = ExpressionParser.parseClause(tokens, "HAVING");
@@ -110,7 +110,7 @@ final class SelectParser {
             return new AllColumns(NameParser.parseTableWildcard(tokens));
         }
         Token first = tokens.peek();
-        ExpressionNode expression = ExpressionParser.parseExpression(tokens);
+        ExpressionNode expression = ExpressionParser.parseTrackedExpression(tokens);
         if (tokens.accept("AS")
                 || (tokens.peek().isIdentifier() && !WriteParser.isAtReturning(tokens))
                 || tokens.isAt(TokenType.STRING)) {

@@ -41,6 +41,9 @@ final class TokenCursor {
     /** Stands for the text of {@code node} with its parentheses. */
     record Operand(ExpressionNode node) {}
 
+    /** Stands for the text of {@code node} as a whole result column without its alias, or as a grouping key. */
+    record WholeExpression(ExpressionNode node) {}
+
     TokenCursor(TokenReader reader) {
         this.reader = reader;
     }
@@ -303,6 +306,14 @@ final class TokenCursor {
     ExpressionNode recordOperand(ExpressionNode node, int start) {
         if (nodeRanges != null) {
             nodeRanges.put(new Operand(node), new TextRange(start, previousEnd));
+        }
+        return node;
+    }
+
+    /** Like {@link #recordRange}, for a {@link WholeExpression}. */
+    ExpressionNode recordExpression(ExpressionNode node, int start) {
+        if (nodeRanges != null) {
+            nodeRanges.put(new WholeExpression(node), new TextRange(start, previousEnd));
         }
         return node;
     }

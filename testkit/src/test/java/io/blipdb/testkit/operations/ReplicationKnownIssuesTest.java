@@ -238,11 +238,20 @@ class ReplicationKnownIssuesTest {
 
     @ParameterizedTest
     @EnumSource
-    @ExpectedFailure(issue = "cast_of_replica_view_overrides_collation", message = "the replica's rows")
     void castInAViewYieldsToABinaryOperandOnTheReplica(Product product) throws Exception {
         assertReplicaApplies(product, """
                 SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
                 CREATE SQL SECURITY INVOKER VIEW label AS SELECT CAST('a' AS CHAR) AS name""", "SELECT name = BINARY 'A' FROM shop.label");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "sorted_literal_of_mariadb_view_overrides_collation", message = "the replica's rows")
+    void sortedLiteralOfAViewYieldsToABinaryOperandOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                SET NAMES utf8mb4;
+                CREATE TABLE seat (id INT PRIMARY KEY);
+                INSERT INTO seat VALUES (1);
+                CREATE SQL SECURITY INVOKER VIEW sale AS SELECT IF(id = 1, 'in_use', 'inactive') AS state FROM seat""", "SELECT state = BINARY 'IN_USE' FROM shop.sale");
     }
 
     private void assertReplicaApplies(String script) throws Exception {

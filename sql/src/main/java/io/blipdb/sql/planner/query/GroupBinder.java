@@ -99,11 +99,22 @@ final class GroupBinder {
                 keyIndexesByColumn.putIfAbsent(column, keyNodes.size());
             }
             keyNodes.add(node);
+            reportKey(written, node);
         }
         if (withRollup) {
             PlanningState state = scope.getState();
             rollup = new SortedAggregation.Rollup(
                     keys.stream().mapToInt(_ -> state.allocateSlot()).toArray(), state.allocateSlot());
+        }
+    }
+
+    private void reportKey(ExpressionNode written, ExpressionNode resolved) {
+        if (scope.getState().getContext() instanceof GroupingKeyListener listener) {
+            List<ExpressionNode> items = scope.getItems().getNodes();
+            int itemIndex = equivalence.findIndex(items, resolved);
+            if (itemIndex >= 0) {
+                listener.recordGroupingKey(written, items.get(itemIndex), itemIndex);
+            }
         }
     }
 
