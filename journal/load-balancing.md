@@ -84,3 +84,5 @@ when a zone is down: its rate is its connections over a latency that the starved
 
 At 24,000 transactions a second the write p50 is 114 ms and the p99 about 300 while four nodes serve. When the zone with the sequencer was cut, the three other nodes made 21,000 a second, one of them with three cores stolen, and the backlog
 reached 3 s. No choice of nodes adds that capacity. Without a fault a statement's round trip is 6 to 9 ms and a barrier 10 to 15, nearly all of it threads that wait for a core.
+
+[A zone's loss on separate machines](zone-loss.md) has later measurements of these phases.

@@ -39,6 +39,10 @@ final class Balancer {
 
         private int activeCount;
         private int previousActiveCount;
+
+        /** The active sessions before the channel's failure. It may regain that many in one step, since it has served them. */
+        private int countBeforeFailure;
+
         private double shedProbability;
 
         /** How many active sessions the channel lacked to its share in the latest interval. */
@@ -71,8 +75,7 @@ final class Balancer {
                 share.weight = share.rating.updateWeight(elapsedNanos, memberFactor);
             }
         }
-        boolean hasIntervalEnded = nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS;
-        if (hasIntervalEnded) {
+        if (nowNanos - intervalStartNanos >= RoutedSession.BALANCING_INTERVAL_NANOS) {
             intervalStartNanos = nowNanos;
             for (Share share : shareByChannel.values()) {
                 share.previousActiveCount = share.activeCount;
@@ -80,9 +83,7 @@ final class Balancer {
             }
         }
         updateDampedWeights();
-        if (hasIntervalEnded) {
-            updateShedProbabilities();
-        }
+        updateShedProbabilities();
     }
 
     /** Draws a healthy channel by weight, or returns null. */
@@ -138,7 +139,11 @@ final class Balancer {
                     ? Math.min(share.previousActiveCount, channel.getStreamCount())
                     : share.previousActiveCount;
             double fraction = share.weight == 0 ? 0 : share.weight / totalWeight;
-            double initialCount = totalCount * Math.min(fraction, INITIAL_FRACTION / shareByChannel.size());
+            if (!share.rating.isRecovering()) {
+                share.countBeforeFailure = share.previousActiveCount;
+            }
+            double maxInitialCount = Math.max(share.countBeforeFailure, totalCount * INITIAL_FRACTION / shareByChannel.size());
+            double initialCount = Math.min(totalCount * fraction, maxInitialCount);
             double count = Math.max(currentCount, initialCount) + PRIOR_SESSION_COUNT * fraction;
             share.dampedWeight = Math.pow(count, 1 - STEP_EXPONENT) * Math.pow(fraction, STEP_EXPONENT);
         });

@@ -74,6 +74,20 @@ class BalancingTest extends FakeNodeFixture {
     }
 
     @Test
+    void recoveredNodeRelievesOverloadedOnesQuickly() {
+        int previousCount = countSessions(0);
+        nodes.get(0).isPaused = true;
+        runFor(Duration.ofMillis(100));
+        nodes.subList(1, 3).forEach(node -> node.barrierNanos = Duration.ofMillis(40).toNanos());
+        runFor(Duration.ofMillis(800));
+        nodes.get(0).isPaused = false;
+
+        runFor(Duration.ofMillis(750));
+
+        assertThat(countSessions(0)).isGreaterThan(previousCount * 3 / 4);
+    }
+
+    @Test
     void nodeThatSendsResponsesMayDelayItsHeartbeatsForTwiceAsLong() {
         nodes.get(0).delaysHeartbeats = true;
         runFor(Duration.ofMillis(95));
