@@ -142,7 +142,8 @@ final class Balancer {
             if (!share.rating.isRecovering()) {
                 share.countBeforeFailure = share.previousActiveCount;
             }
-            double maxInitialCount = Math.max(share.countBeforeFailure, totalCount * INITIAL_FRACTION / shareByChannel.size());
+            double maxInitialCount =
+                    Math.max(share.countBeforeFailure, totalCount * INITIAL_FRACTION / shareByChannel.size());
             double initialCount = Math.min(totalCount * fraction, maxInitialCount);
             double count = Math.max(currentCount, initialCount) + PRIOR_SESSION_COUNT * fraction;
             share.dampedWeight = Math.pow(count, 1 - STEP_EXPONENT) * Math.pow(fraction, STEP_EXPONENT);

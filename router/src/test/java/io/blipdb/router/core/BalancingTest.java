@@ -78,7 +78,8 @@ class BalancingTest extends FakeNodeFixture {
         int previousCount = countSessions(0);
         nodes.get(0).isPaused = true;
         runFor(Duration.ofMillis(100));
-        nodes.subList(1, 3).forEach(node -> node.barrierNanos = Duration.ofMillis(40).toNanos());
+        nodes.subList(1, 3)
+                .forEach(node -> node.barrierNanos = Duration.ofMillis(40).toNanos());
         runFor(Duration.ofMillis(800));
         nodes.get(0).isPaused = false;
 
