@@ -40,7 +40,7 @@ So the tunnel queues above some 60,000 packets a second, and the group's existin
 
 | Closed loop; change of the rate, % | Five nodes, in separate runs | Three nodes |
 |---|---|---|
-| Routers paced at 2 ms | +3.5 (1.7); +2.0 (1.7) | +1.4 (2.1) |
+| **Routers paced at 2 ms** | +3.5 (1.7); +2.0 (1.7) | +1.4 (2.1) |
 | Nodes paced at 1.5 ms | +4.6 (2.6); −0.9 (1.9) | |
 | Both | −1.3 (1.8); +1.9 (1.4); +1.9 (1.5) | +9.6 (3.8), with the shared monitor |
 | Routers at 3 ms and nodes at 2 | | −6.5 (3.9) |
@@ -56,6 +56,18 @@ The standard errors are those against the round's first variant, also where a ro
 **The balancer's weights**, with three nodes at 18,000/s, in 11 rounds of 6 s: the tenth power of the latency instead of the fourth raised the write p50 by 41% (14). No sessions at all for the node with the slowest processor lowered it by 15% (19)
 and the p99 by 26% (16), because every round needs that node. No rule was found that would choose this from what a router sees.
 
+**Saturated routers.** A client machine whose host starves it sets the blip p99 of all clients. So three clients ran in a closed loop, at about 5,400 transactions a second each, beside five at 1,800:
+
+| Routers' interval, ms | 0 | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| Rate of the three | 16,100 | 16,800 | 16,200 | 13,600 |
+| Write p50 of the other five, mean | 96 | 96 | 112 | 147 |
+| Cores of a router | 1.55 | 1.35 | 1.26 | 1.11 |
+| Packets a second of its machine | 24,400 | 14,700 | 12,000 | 9,500 |
+
 ## Decision
 
-No pacing. It gains about 2% at saturation, costs 5% of the latency below it, and would need a rule that spares small pools and hot rows.
+Only routers are paced, and only while requests are slow anyway. The four trials of 2 ms together gained 2.6% (0.9) at saturation, and the router needs an eighth less CPU. **The guess was wrong for partial load**, where pacing gains nothing.
+
+The interval is an eighth of what a read on the fastest node takes beyond 12 ms, and at most 2 ms. It applies only if a batch would have 8 requests, which takes over 100 in flight on a thread, so small pools and idle clusters are never paced.
+That rule was not timed by itself: at saturation it gives the 2 ms of the trials.

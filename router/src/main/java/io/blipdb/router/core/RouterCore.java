@@ -54,6 +54,7 @@ public final class RouterCore {
     private final Balancer controlBalancer;
 
     private final SessionMemory memory;
+    private final PollInterval pollInterval = new PollInterval();
     private final Set<RoutedSession> waitingSessions = new LinkedHashSet<>();
     private final Map<NodeAddress, NodeProcess> processByNode = new HashMap<>();
     private final long[] counters = new long[RouterCounter.values().length];
@@ -108,6 +109,12 @@ public final class RouterCore {
                 == 0) {
             channels.forEach(NodeChannel::sendPing);
         }
+        pollInterval.updateInterval(nowNanos, counters[RouterCounter.REQUESTS.ordinal()], findLowestLatencyNanos());
+    }
+
+    /** Returns the least time that the owner should leave between two polls of its sockets. */
+    public long getPollIntervalNanos() {
+        return pollInterval.getIntervalNanos();
     }
 
     /** Closes all sessions, and returns whether the nodes know that of every session. The owner repeats it until then. */
@@ -240,6 +247,15 @@ public final class RouterCore {
     private void assessChannels(List<NodeChannel> channels, Balancer target) {
         FailureDetector.markLaggingChannels(channels, nowNanos);
         target.updateWeights(channels, nowNanos);
+    }
+
+    /** Returns 0 without a healthy channel. */
+    private long findLowestLatencyNanos() {
+        return pool.listPooledChannels().stream()
+                .filter(NodeChannel::isHealthy)
+                .mapToLong(channel -> channel.getHealth().getLatencyNanos())
+                .min()
+                .orElse(0);
     }
 
     private void sendFenceIfDue(NodeChannel channel) {

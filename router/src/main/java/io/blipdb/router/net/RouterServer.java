@@ -16,10 +16,11 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ public final class RouterServer implements AutoCloseable {
 
     private final RouterOptions options;
     private final EventLoopGroup eventLoops;
-    private final Map<EventExecutor, RouterCore> coreByEventLoop = new LinkedHashMap<>();
+    private final Map<EventExecutor, RouterCore> coreByEventLoop = new ConcurrentHashMap<>();
     private final Channel listener;
 
     /** Runs the cryptography of TLS handshakes, so that a reconnect storm delays no open connection. */
@@ -55,7 +56,8 @@ public final class RouterServer implements AutoCloseable {
         this.options = options;
         handshakeExecutor = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("router-tls-handshake", true));
-        eventLoops = SqlSockets.createEventLoops(options.threadCount(), "router-event-loop");
+        eventLoops = SqlSockets.createPacedEventLoops(
+                options.threadCount(), "router-event-loop", this::getPollIntervalNanos);
         ConnectionLog connectionLog = new ConnectionLog();
         eventLoops.forEach(eventLoop -> startCore((EventLoop) eventLoop, connectionLog));
         try {
@@ -139,6 +141,10 @@ public final class RouterServer implements AutoCloseable {
         } catch (RuntimeException failure) {
             LOG.error("Internal error in a tick of the router", failure);
         }
+    }
+
+    private long getPollIntervalNanos(Executor eventLoop) {
+        return requireNonNull(coreByEventLoop.get((EventExecutor) eventLoop)).getPollIntervalNanos();
     }
 
     private void acceptClient(SocketChannel channel) {

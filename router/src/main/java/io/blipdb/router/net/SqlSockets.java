@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -18,8 +19,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** How a router and a node alike accept and close the sockets of MySQL clients. */
 public final class SqlSockets {
@@ -38,9 +41,22 @@ public final class SqlSockets {
 
     public static EventLoopGroup createEventLoops(int threadCount, String threadName) {
         return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(threadName), createIoHandlerFactory());
+    }
+
+    /** {@code intervalNanos} gives each event loop, on its own thread, the least time between two of its polls. */
+    static EventLoopGroup createPacedEventLoops(
+            int threadCount, String threadName, ToLongFunction<Executor> intervalNanos) {
+        IoHandlerFactory handlers = createIoHandlerFactory();
+        return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                eventLoop ->
+                        new PacedIoHandler(handlers.newHandler(eventLoop), () -> intervalNanos.applyAsLong(eventLoop)));
+    }
+
+    private static IoHandlerFactory createIoHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /** Listens on {@code address}, and passes each new socket to {@code acceptor} on the socket's event loop. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Either end of a channel on a socket. The frames that an event loop queues while it handles its ready sockets and tasks
- * leave in one write, so batches grow with the load and no frame waits for a timer.
+ * leave in one write, so batches grow with the load and no queued frame waits for a timer.
  */
 public final class FrameHandler extends ByteToMessageDecoder implements FrameSink {
     private static final int INITIAL_BATCH_BYTES = 16 * 1024;
