@@ -57,6 +57,22 @@ The first version still grew by 41 to 128 in 11 of 300 random graphs. In ten, a 
 The searches for single cycles had that mistake too. Such a search now remembers the subtrees without a match, and equal locks are searched once. In the other, only the small graph's request failed at an early cycle, so the test takes three small graphs.
 At 600 transactions the worst graph takes 35 million steps, against more than 600 million with single cycles.
 
+## Ranges that contain an incremented counter
+
+Thousands of transactions that each increment a counter and then lock a range that contains it grew by 93 to 129 at ten times the size, and now by 10 to 13, with their releases.
+
+| Work | Chosen | Rejected |
+|---|---|---|
+| The blockers of such a range | The index of key locks skips an upgraded key, which is searched by its hash, where the holders are grouped by state | Splitting the range at those keys repeats a table's scan for each |
+| The waiters of such an increment | A tree node caches the keys that all its ranges upgrade | A category has no room for a set of keys, and a summary of one key fails for two counters |
+| A cycle beside many plain waiters | The forward search omits the holders that the request passes, and those that do not wait | |
+| A release | Waiters with a common key form a group, of which only the first is checked | Groups that never merge: those of earlier wake-ups accumulated, and the steps grew by 46 to 54 |
+
+The first two alone made the step test linear, but real nodes still stopped for 11 s: thread dumps showed the `HolderMonitor` in the same search. With that fixed, the longest gap was 1.0 s, but 500 of 9,000 transactions took 31 s, because each commit woke all others. With the groups, 3,100 took 35 s.
+
+The old and the new classes replayed 6,000 random logs of counters, ranges and releases, half at version 5, with equal events.
+The cost: a group's search starts at a pseudorandom holder instead of the latest, so the first waiter of a hot counter is checked a logarithmic number of times instead of about once. A blocked request allocates a group.
+
 ## What remains more than logarithmic
 
 Each of these is linear for one command, and so quadratic only over many.
@@ -65,4 +81,4 @@ Each of these is linear for one command, and so quadratic only over many.
 - A wait for an escrow visits the queued reservations of its counter.
 - A search by queue position can visit all ranges that contain a common key.
 - A wait costs as much as the shorter of its two searches for a cycle, and both can be long.
-- The check of a range that contains a counter which its transaction has incremented visits that counter's holders. One command can wake many such ranges: with 2,200 transactions it took 0.8 s, and their queueing 6 s.
+- Waiters that one blocker after another wakes are checked singly, unless their locks contain the key at which they were first blocked together.

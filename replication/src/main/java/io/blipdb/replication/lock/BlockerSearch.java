@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the waits of a request forwards, to rule out a cycle. All requests for equal keys count as one, so a long queue is one
- * step. For that it overestimates: it ignores escrows, and the requests and locks that are passed.
+ * step. For that it overestimates: it ignores escrows, the requests that are passed, and the locks that other requests than the start pass.
  */
 final class BlockerSearch {
     /** An awaited lock, which waits behind the requests before {@code position}, or behind none if that is null. */
@@ -52,8 +52,10 @@ final class BlockerSearch {
 
     private boolean tryAddHolders(Wait wait) {
         granted.prepareSearch(wait.lock());
-        return !granted.hasConflict(
-                wait.lock(), wait.isStart() ? start.holder : null, (holder, _) -> !tryAddHolder(holder));
+        LockPredicate endsSearch = (holder, _) -> !tryAddHolder(holder);
+        return wait.isStart()
+                ? !granted.hasBlockingLock(start, wait.lock(), GrantState.WAITING, endsSearch)
+                : !granted.hasConflict(wait.lock(), endsSearch);
     }
 
     /** Returns false at the holder of the start, or after the last step. */

@@ -52,8 +52,8 @@ final class DependentSearch {
     /** Returns a search of the remaining requests, which wait only for the target's current request. This one must be finished. */
     DependentSearch createConditionalSearch() {
         var search = new DependentSearch(this);
-        conditionalLocks.forEach(lock ->
-                search.pendingSearches.add(LockSearch.ofWaiters(target, lock).cacheMismatches()));
+        conditionalLocks.forEach(lock -> search.pendingSearches.add(
+                WaiterSearches.createFullSearch(target, lock).cacheMismatches()));
         search.addSuccessorSearches(target);
         return search;
     }
@@ -119,6 +119,7 @@ final class DependentSearch {
             conditionalLocks.add(lock);
             search.filterCategories(sample -> !sample.isUpgrade())
                     .filterEntries(entry -> !entry.getRequest().upgradesKey(lock.key()))
+                    .filterSubtrees(new RangeUpgrades(lock.key())::mayHaveOtherRequest)
                     .cacheMismatches();
         }
         pendingSearches.add(search);

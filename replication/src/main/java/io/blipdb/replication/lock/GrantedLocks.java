@@ -1,7 +1,10 @@
 package io.blipdb.replication.lock;
 
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.RowKey;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +94,10 @@ final class GrantedLocks {
                         (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock))
                 : sorted.hasKeyHash(probe, keyHash -> {
                     stepCount[0]++;
-                    return keys.hasConflict(keyHash, probe, null, predicate);
+                    return keys.hasConflict(keyHash, probe, null, (holder, lock) -> {
+                        stepCount[0]++;
+                        return predicate.test(holder, lock);
+                    });
                 });
         keyTree.recordSearch(stepCount[0]);
         return hasMatch;
@@ -99,11 +105,38 @@ final class GrantedLocks {
 
     /** Searches the locks for which {@code request} waits because of {@code awaited}, one of its own, until {@code visitor} returns true. */
     boolean hasBlockingLock(QueuedRequest request, Lock awaited, LockPredicate visitor) {
+        return hasBlockingLock(request, awaited, GrantState.RUNNING, visitor);
+    }
+
+    /** It may omit the locks in the states before {@code firstState}, and may visit a lock twice. */
+    boolean hasBlockingLock(QueuedRequest request, Lock awaited, GrantState firstState, LockPredicate visitor) {
         LockPredicate isBlocking = (holder, lock) -> request.waitsForGrant(holder, lock) && visitor.test(holder, lock);
-        return request.isUpgrade
-                ? ranges.hasConflict(awaited, request.holder, isBlocking)
-                        || keys.hasConflict(awaited.keyHash(), awaited, request.getFirstPassedState(), isBlocking)
-                : hasConflict(awaited, request.holder, isBlocking);
+        LockIndex index = awaited.end() != null && mayHaveKeyLock(awaited) ? keyTree.getIndex() : null;
+        if (!request.isUpgrade && index == null) {
+            return hasConflict(awaited, request.holder, isBlocking);
+        }
+        IntPredicate hasBlockerOnUpgradedKey = keyHash -> keys.hasConflict(
+                keyHash,
+                awaited,
+                state -> !state.precedes(firstState) && state.precedes(request.getFirstPassedState()),
+                isBlocking);
+        if (ranges.hasConflict(awaited, request.holder, isBlocking)) {
+            return true;
+        }
+        if (index == null) {
+            return hasBlockerOnUpgradedKey.test(awaited.keyHash());
+        }
+        // The index does not know the states of the locks, so each upgraded key is searched once, by its hash.
+        Set<RowKey> upgradedKeys = new HashSet<>();
+        return index.hasMatch(LockSearch.ofConflicts(awaited)
+                .ignoreHolder(request.holder)
+                .filterSubtrees(tree -> upgradedKeys.isEmpty()
+                        || !upgradedKeys.contains(new RowKey(tree.entry.lock.key()))
+                        || !tree.hasOneKey())
+                .filterEntries(entry -> request.upgradesKey(entry.lock.key())
+                        ? upgradedKeys.add(new RowKey(entry.lock.key()))
+                                && hasBlockerOnUpgradedKey.test(entry.lock.keyHash())
+                        : isBlocking.test(entry.holder, entry.lock)));
     }
 
     /** Follows a search that has found a blocking lock. A scan finds the same one for all requests, whose release then wakes all of them, whereas the tree finds a random one. */

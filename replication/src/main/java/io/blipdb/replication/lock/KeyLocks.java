@@ -50,13 +50,13 @@ final class KeyLocks {
         return overflowingBuckets.get(keyHash >>> bucketShift);
     }
 
-    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. It may omit those from {@code omittedState} on. */
-    boolean hasConflict(int keyHash, Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
+    /** Searches the locks on keys with {@code keyHash} that conflict with {@code probe}. It may omit those that {@code stateFilter} rejects. */
+    boolean hasConflict(int keyHash, Lock probe, @Nullable Predicate<GrantState> stateFilter, LockPredicate predicate) {
         if (hasInlineLock(keyHash, (holder, lock) -> lock.conflictsWith(probe) && predicate.test(holder, lock))) {
             return true;
         }
         OverflowLocks overflow = findOverflow(keyHash);
-        return overflow != null && overflow.hasConflict(probe, omittedState, predicate);
+        return overflow != null && overflow.hasConflict(probe, stateFilter, predicate);
     }
 
     /** Returns false only if no lock on a key with {@code keyHash} is in {@code state}. */

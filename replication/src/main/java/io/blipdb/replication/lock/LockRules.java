@@ -92,11 +92,12 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
                         || granted.mayHaveWaitingHolder(request));
     }
 
-    /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. */
+    /** Returns a lock of {@code holder} for which a transaction of another member waits, or null. The read must not be optimistic. */
     @Nullable
     Lock findBlockingLock(LockHolder holder) {
         return holder.findLock(held -> queues.mayHaveRequest(held)
-                && queues.getIndex().hasMatch(LockSearch.ofWaiters(holder, held).ignoreMember(holder.memberId)));
+                && queues.getIndex()
+                        .hasMatch(WaiterSearches.createFullSearch(holder, held).ignoreMember(holder.memberId)));
     }
 
     /** Returns the transactions that wait, and those that hold an awaited lock or counter. Under load they are few of all holders. */

@@ -179,7 +179,7 @@ final class LockScheduler {
         for (Lock awaited : request.awaitedLocks) {
             granted.prepareSearch(awaited);
             if (granted.hasBlockingLock(request, awaited, (blocker, lock) -> {
-                grantCandidates.watchLock(request, blocker, lock);
+                grantCandidates.watchLock(request, awaited, blocker, lock);
                 return true;
             })) {
                 granted.recordBlockedSearch(awaited);
@@ -501,8 +501,8 @@ final class LockScheduler {
         granted.removeLocks(holder, isReleased);
         if (holder.getLockCount() < oldCount) {
             grantCandidates.handleRelease(holder);
+            queues.handleRelease(holder);
         }
-        queues.updateRequest(holder);
         capacity.changeUsage(holder.getLockCount() - oldCount, holder.getKeyBytes() - oldBytes);
     }
 

@@ -28,6 +28,7 @@ final class LockSearch {
     private int ignoredMemberId = ANY_MEMBER;
     private @Nullable Predicate<IndexedLock> categoryFilter;
     private @Nullable Predicate<IndexedLock> entryFilter;
+    private @Nullable Predicate<LockTree> subtreeFilter;
     private @Nullable Set<LockTree> treesWithoutMatch;
 
     private LockSearch(Lock probe, Relation relation) {
@@ -103,6 +104,13 @@ final class LockSearch {
     @CanIgnoreReturnValue
     LockSearch filterEntries(Predicate<IndexedLock> filter) {
         entryFilter = entryFilter == null ? filter : entryFilter.and(filter);
+        return this;
+    }
+
+    /** {@code filter} returns false only for subtrees that need no search. */
+    @CanIgnoreReturnValue
+    LockSearch filterSubtrees(Predicate<LockTree> filter) {
+        subtreeFilter = filter;
         return this;
     }
 
@@ -192,7 +200,8 @@ final class LockSearch {
     private boolean admitsSubtree(LockTree tree) {
         return (ignoredHolder == null || !ignoredHolder.equals(tree.soleHolder))
                 && (!(tree instanceof RequestTree requests) || admitsRequests(requests))
-                && endsLateEnough(tree.lastEndingLock);
+                && endsLateEnough(tree.lastEndingLock)
+                && (subtreeFilter == null || subtreeFilter.test(tree));
     }
 
     private boolean admitsRequests(RequestTree tree) {

@@ -48,6 +48,15 @@ sealed class LockTree permits RequestTree {
                 : range;
     }
 
+    /** Returns whether all its locks, which are on single keys, have the same one. */
+    boolean hasOneKey() {
+        LockTree first = this;
+        while (first.left != null) {
+            first = first.left;
+        }
+        return Arrays.equals(first.entry.lock.key(), lastEndingLock.key());
+    }
+
     static void forEachEntry(@Nullable LockTree tree, Consumer<IndexedLock> visitor) {
         if (tree != null) {
             forEachEntry(tree.left, visitor);

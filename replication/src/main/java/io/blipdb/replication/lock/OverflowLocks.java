@@ -2,11 +2,9 @@ package io.blipdb.replication.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,7 @@ final class OverflowLocks {
     private record Group(RowLockMode mode, GrantState state) {}
 
     /** No group is empty. */
-    private final Map<Group, SequencedMap<LockHolder, List<Lock>>> locksByGroup = new LinkedHashMap<>();
+    private final Map<Group, LockGroup> locksByGroup = new LinkedHashMap<>();
 
     boolean isEmpty() {
         return locksByGroup.isEmpty();
@@ -27,19 +25,14 @@ final class OverflowLocks {
         return locksByGroup.keySet().stream().anyMatch(group -> group.state == state);
     }
 
-    /** Searches the locks that conflict with {@code probe}, except those from {@code omittedState} on. It starts with the latest holders, which tend to end last. */
-    boolean hasConflict(Lock probe, @Nullable GrantState omittedState, LockPredicate predicate) {
+    /** Searches the locks that conflict with {@code probe}, except those that {@code stateFilter} rejects. */
+    boolean hasConflict(Lock probe, @Nullable Predicate<GrantState> stateFilter, LockPredicate predicate) {
         for (var locksOfGroup : locksByGroup.entrySet()) {
             Group group = locksOfGroup.getKey();
-            if ((omittedState == null || group.state.precedes(omittedState))
-                    && !group.mode.isCompatibleWith(probe.mode())) {
-                for (var locksOfHolder : locksOfGroup.getValue().reversed().entrySet()) {
-                    for (Lock lock : locksOfHolder.getValue()) {
-                        if (lock.conflictsWith(probe) && predicate.test(locksOfHolder.getKey(), lock)) {
-                            return true;
-                        }
-                    }
-                }
+            if ((stateFilter == null || stateFilter.test(group.state))
+                    && !group.mode.isCompatibleWith(probe.mode())
+                    && locksOfGroup.getValue().hasConflict(probe, predicate)) {
+                return true;
             }
         }
         return false;
@@ -47,8 +40,8 @@ final class OverflowLocks {
 
     /** Searches the locks of {@code holder}. */
     boolean hasLock(LockHolder holder, LockPredicate predicate) {
-        for (Map<LockHolder, List<Lock>> locks : locksByGroup.values()) {
-            for (Lock lock : locks.getOrDefault(holder, List.of())) {
+        for (LockGroup locks : locksByGroup.values()) {
+            for (Lock lock : locks.getLocks(holder)) {
                 if (predicate.test(holder, lock)) {
                     return true;
                 }
@@ -60,9 +53,8 @@ final class OverflowLocks {
     void addLock(LockHolder holder, Lock lock) {
         locksByGroup
                 .computeIfAbsent(
-                        new Group(lock.mode(), GrantState.of(holder.waitingRequest, lock)), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(holder, _ -> new ArrayList<>(2))
-                .add(lock);
+                        new Group(lock.mode(), GrantState.of(holder.waitingRequest, lock)), _ -> new LockGroup())
+                .addLock(holder, lock);
     }
 
     void removeLock(LockHolder holder, Lock lock) {
@@ -72,8 +64,8 @@ final class OverflowLocks {
     /** Moves {@code lock}, if it is here, after the request of its holder has changed from {@code oldRequest}. */
     void updateState(LockHolder holder, Lock lock, @Nullable QueuedRequest oldRequest) {
         GrantState oldState = GrantState.of(oldRequest, lock);
-        Map<LockHolder, List<Lock>> locks = locksByGroup.get(new Group(lock.mode(), oldState));
-        if (locks != null && locks.getOrDefault(holder, List.of()).contains(lock)) {
+        LockGroup locks = locksByGroup.get(new Group(lock.mode(), oldState));
+        if (locks != null && locks.getLocks(holder).contains(lock)) {
             addLock(holder, lock);
             removeLock(holder, lock, oldState);
         }
@@ -81,8 +73,8 @@ final class OverflowLocks {
 
     private void removeLock(LockHolder holder, Lock lock, GrantState state) {
         var group = new Group(lock.mode(), state);
-        Map<LockHolder, List<Lock>> locks = requireNonNull(locksByGroup.get(group));
-        locks.computeIfPresent(holder, (_, held) -> held.remove(lock) && held.isEmpty() ? null : held);
+        LockGroup locks = requireNonNull(locksByGroup.get(group));
+        locks.removeLock(holder, lock);
         if (locks.isEmpty()) {
             locksByGroup.remove(group);
         }

@@ -47,6 +47,10 @@ final class QueuedRequest {
     @Nullable
     Set<QueuedRequest> containingWatchers;
 
+    /** The group whose leader it is. */
+    @Nullable
+    WatchGroup ledGroup;
+
     private final RuleVersion version;
 
     QueuedRequest(

@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.RowKey;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LockTree} of awaited locks or of escrows, whose nodes summarize those too. Other locks omit that to save heap. */
@@ -18,6 +20,9 @@ final class RequestTree extends LockTree {
     // See IndexedLock.getEscrowId.
     final long minEscrowId;
     final long maxEscrowId;
+
+    /** The cache of {@link RangeUpgrades}. */
+    volatile @Nullable Set<RowKey> upgradedKeys;
 
     RequestTree(IndexedLock entry, int priority, @Nullable LockTree left, @Nullable LockTree right) {
         super(entry, priority, left, right);

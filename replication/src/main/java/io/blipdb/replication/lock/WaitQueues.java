@@ -119,15 +119,25 @@ final class WaitQueues {
         updateRequest(request.holder);
     }
 
-    /** Follows a change of the locks that {@code holder} holds. */
+    /** Follows a grant to {@code holder}, or a change of its request. */
     void updateRequest(LockHolder holder) {
+        updateRequest(holder, false);
+    }
+
+    /** Follows a release by {@code holder}. Its request may have ceased to upgrade a key, which new nodes hide from the cache of {@link RangeUpgrades}. */
+    void handleRelease(LockHolder holder) {
+        updateRequest(holder, true);
+    }
+
+    private void updateRequest(LockHolder holder, boolean replacesEntries) {
         QueuedRequest request = holder.queuedRequest;
         if (request == null || request.awaitedLocks.isEmpty()) {
             return;
         }
         Lock firstLock = request.awaitedLocks.getFirst();
         request.isUpgrade = holder.isUpgrade(firstLock);
-        if (request.indexedLocks.isEmpty()
+        if (replacesEntries
+                || request.indexedLocks.isEmpty()
                 || request.indexedLocks.getFirst().category != new IndexedLock(holder, firstLock, request).category) {
             List<IndexedLock> entries = new ArrayList<>(request.awaitedLocks.size());
             request.awaitedLocks.forEach(lock -> entries.add(new IndexedLock(holder, lock, request)));

@@ -21,6 +21,15 @@ final class WaiterSearches {
                 && GrantState.WAITING.precedes(GrantState.of(blocker, granted));
     }
 
+    /** Like {@link LockSearch#ofWaiters}, but it skips whole subtrees of the ranges that pass {@code granted}. */
+    static LockSearch createFullSearch(LockHolder blocker, Lock granted) {
+        GrantState state = GrantState.of(blocker, granted);
+        var upgrades = new RangeUpgrades(granted.key());
+        return LockSearch.ofWaiters(blocker, granted)
+                .filterSubtrees(tree -> state.precedes(tree.entry.getRequest().getFirstPassedState())
+                        || upgrades.mayHaveOtherRequest(tree));
+    }
+
     /** Like {@link LockSearch#ofWaiters}, but it may omit the matches of earlier searches. */
     LockSearch createSearch(LockHolder blocker, Lock granted) {
         LockSearch search = LockSearch.ofWaiters(blocker, granted);
@@ -28,7 +37,7 @@ final class WaiterSearches {
             return search;
         }
         return searchedGrants.add(new Grant(granted.withEscrow(null), GrantState.of(blocker, granted)))
-                ? search.cacheMismatches()
+                ? createFullSearch(blocker, granted).cacheMismatches()
                 : search.filterCategories(sample -> sample.lock.awaitsEscrow());
     }
 }

@@ -57,6 +57,25 @@ class LockTableCostTest {
         assertThat(workload.apply(scenario.name(), 5000)).isLessThan(20 * smallCount);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void requestsForIncrementedCountersGrowAboutLinearly(RangeUpgradeWorkload.LockShape shape) {
+        BiFunction<List<String>, Integer, Long> workload = StepCounting.createInstance(RangeUpgradeWorkload.class);
+        List<String> violations = new ArrayList<>();
+        for (RowLockMode mode : List.of(RowLockMode.SHARED, RowLockMode.EXCLUSIVE)) {
+            for (RangeUpgradeWorkload.Variant variant : RangeUpgradeWorkload.Variant.values()) {
+                List<String> names = List.of(shape.name(), mode.name(), variant.name());
+                long smallCount = workload.apply(names, 200);
+                long largeCount = workload.apply(names, 2000);
+                if (largeCount > 25 * smallCount) {
+                    violations.add("%s: %s and %s steps".formatted(names, smallCount, largeCount));
+                }
+            }
+        }
+
+        assertThat(violations).isEmpty();
+    }
+
     @Test
     void requestThatClosesTheCyclesOfARandomGraphGrowsAboutLinearly() {
         BiFunction<Integer, Integer, Long> workload = StepCounting.createInstance(RandomCycleWorkload.class);
