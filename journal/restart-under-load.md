@@ -39,7 +39,7 @@ The election and the heap's growth do not show. In the last phase a node's cores
 
 HotSpot runs a method without profiling while the optimizing compiler's queue is long. But it exempts *old* methods, which are those with 2,000 calls, so under load the rule applied to nothing that mattered. That is why
 `Tier3DelayOn` [had gained nothing](warm-up.md#a-second-attempt-at-the-first-seconds). The final code is as fast. As members of one cluster on the same cores, the event loops' user time from second 50 to 80 was 14.96 and 13.66 s with the option,
-against 14.90 and 13.68.
+against 14.90 and 13.68. The first blip is no worse: isolating the sequencer of three local nodes gave a blip p99 of 66 / 96 / 36 ms, against 75 / 77 / 53.
 
 On the five machines, in the order of the runs.
 
