@@ -239,7 +239,12 @@ public record Plan(
     public boolean canFailTransaction(@Nullable Object[] parameters) {
         return commitsFirst
                 || changesData()
-                || (!tableUses.isEmpty() && !readsOnlyMetadata() && !hasZeroLimit(parameters));
+                || (usesTables() && !readsOnlyMetadata() && !hasZeroLimit(parameters));
+    }
+
+    /** Returns whether the statement, or a stored program that it can run, uses a table. */
+    private boolean usesTables() {
+        return !tableUses.isEmpty() || (executable instanceof ProgramUsingStatement statement && statement.usesTables());
     }
 
     /** Clients send such a query for its column names. */
