@@ -13,7 +13,7 @@
 
 **Fix.** [The rule for procedures](procedure-condition-reads-old-snapshot.md), `Plan.needsCurrentReads`, now holds for a client's statements too. Two things that worked had to keep working:
 
-- A `SELECT` statement in a function that such an expression calls keeps the policy of a query.
+- A `SELECT` statement in a function that such an expression calls keeps the policy of a query. That rule was [too wide](nested-function-in-set-reads-snapshot.md).
 - A report in a `READ ONLY` transaction never got 1213. With the policy of a write it would lock the rows of a large sum, and fail whenever an earlier result had changed.
   Its `SET` therefore remains a query, which takes a barrier and advances the snapshot if the earlier reads permit that. Otherwise it reads the snapshot, as the default level does.
 

@@ -80,6 +80,7 @@ final class ProgramRunner {
     private long idCountEstimate = 1;
     private boolean hasRunPrograms;
     private @Nullable CallSegment segment;
+    private @Nullable StatementKind clientExpressionKind;
     private @Nullable Map<SystemVariable, @Nullable Object> initialSettings;
 
     ProgramRunner(Session session, ExecutionControl control, ExecutionContext root) {
@@ -400,17 +401,12 @@ final class ProgramRunner {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }
-        if (transaction != null && keepsSnapshotInFunction(plan)) {
-            StatementControl statementControl = transaction.getStatementControl();
-            StatementKind invokerKind = statementControl.getLockPolicy().kind();
-            statementControl.updateLockPolicy(policy -> policy.withKind(StatementKind.QUERY));
-            try {
-                context.executePlan(plan, frame.getVariables(), transaction, sink);
-            } finally {
-                statementControl.updateLockPolicy(policy -> policy.withKind(invokerKind));
-            }
+        Runnable execution = () ->
+                context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
+        if (transaction != null && isInClientExpression()) {
+            executeInClientExpression(plan, transaction.getStatementControl(), execution);
         } else {
-            context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
+            execution.run();
         }
         if (setsSqlMode) {
             // As in MySQL, the new mode lasts until the program ends.
@@ -419,17 +415,33 @@ final class ProgramRunner {
         }
     }
 
-    /** As in InnoDB, a SELECT statement of a function reads the snapshot even if the expression that calls it reads the latest rows. */
-    private boolean keepsSnapshotInFunction(Plan plan) {
-        if (invokers.isEmpty()
-                || !plan.isPlainProgramSelect()
-                || state.getTransaction().isAutocommitted()) {
-            return false;
-        }
-        Plan invokerPlan = invokers.getFirst().getPlan();
-        return !invokerPlan.mayWrite()
-                && invokerPlan.needsCurrentReads(
+    /** Returns whether a function is running for a client's SET or DO that reads the latest rows and cannot write. */
+    private boolean isInClientExpression() {
+        Plan rootPlan = root.getPlan();
+        return !rootPlan.changesData()
+                && !rootPlan.isCall()
+                && session.getRequest().findCallStep() == null
+                && !state.getTransaction().isAutocommitted()
+                && rootPlan.needsCurrentReads(
                         state.getTransaction().getCharacteristics().isolationLevel());
+    }
+
+    /**
+     * As in InnoDB, a SELECT statement reads its own tables at the snapshot. Any other statement reads like the client's expression,
+     * also in a function that such a SELECT calls.
+     */
+    private void executeInClientExpression(Plan plan, StatementControl statementControl, Runnable execution) {
+        StatementKind invokerKind = statementControl.getLockPolicy().kind();
+        if (invokers.size() == 1) {
+            clientExpressionKind = invokerKind;
+        }
+        StatementKind kind = plan.isPlainProgramSelect() ? StatementKind.QUERY : requireNonNull(clientExpressionKind);
+        statementControl.updateLockPolicy(policy -> policy.withKind(kind));
+        try {
+            execution.run();
+        } finally {
+            statementControl.updateLockPolicy(policy -> policy.withKind(invokerKind));
+        }
     }
 
     /** Returns whether {@code syntax} assigns a setting of the session whose name, or null for SET NAMES, passes {@code nameFilter}. */

@@ -30,7 +30,13 @@ class ExpressionReadTest {
                 "SET @sold = count_by_expression()",
                 "DO @sold := (SELECT COUNT(*) FROM booking)",
                 "PREPARE counting FROM '" + SET_COUNT + "'; EXECUTE counting",
-                "CALL assign_count((SELECT COUNT(*) FROM booking))");
+                "CALL assign_count((SELECT COUNT(*) FROM booking))",
+                "SET @sold = select_nested_count()",
+                "DO @sold := fetch_nested_count()",
+                "CALL assign_count(select_nested_count())",
+                "CALL evaluate_nested_count()",
+                "CALL assign_count(count_by_select())",
+                "CALL evaluate_selected_count()");
     }
 
     @BeforeEach
@@ -41,7 +47,30 @@ class ExpressionReadTest {
                 CREATE TABLE venue (id INT PRIMARY KEY);
                 CREATE TABLE booking (buyer INT PRIMARY KEY);
                 CREATE FUNCTION count_by_expression() RETURNS INT RETURN (SELECT COUNT(*) FROM booking);
-                CREATE PROCEDURE assign_count(sold INT) SET @sold = sold""");
+                CREATE FUNCTION count_with_lock() RETURNS INT RETURN (SELECT COUNT(*) FROM booking FOR SHARE);
+                CREATE FUNCTION count_venues() RETURNS INT RETURN (SELECT COUNT(*) FROM venue);
+                CREATE PROCEDURE assign_count(sold INT) SET @sold = sold;
+                CREATE PROCEDURE evaluate_nested_count() SET @sold = select_nested_count();
+                CREATE PROCEDURE evaluate_selected_count() SET @sold = count_by_select()""");
+        cluster.executeStatement(other, """
+                CREATE FUNCTION select_nested_count() RETURNS INT
+                BEGIN DECLARE sold INT; SELECT count_by_expression() INTO sold; RETURN sold; END""");
+        cluster.executeStatement(other, """
+                CREATE FUNCTION fetch_nested_count() RETURNS INT
+                BEGIN
+                  DECLARE sold INT;
+                  DECLARE counts CURSOR FOR SELECT select_nested_count();
+                  OPEN counts;
+                  FETCH counts INTO sold;
+                  RETURN sold;
+                END""");
+        cluster.executeStatement(other, """
+                CREATE FUNCTION count_after_nested_call() RETURNS INT
+                BEGIN
+                  DECLARE sold INT;
+                  SELECT count_venues() + (SELECT COUNT(*) FROM booking) INTO sold;
+                  RETURN sold;
+                END""");
         cluster.executeStatement(other, """
                 CREATE FUNCTION count_by_select() RETURNS INT
                 BEGIN DECLARE sold INT; SELECT COUNT(*) INTO sold FROM booking; RETURN sold; END""");
@@ -82,7 +111,13 @@ class ExpressionReadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SET @sold = count_by_select()", "CALL assign_count(count_by_select())"})
+    @ValueSource(
+            strings = {
+                "SET @sold = count_by_select()",
+                "DO @sold := count_by_select()",
+                "SET @sold = count_after_nested_call()",
+                "SELECT select_nested_count() INTO @sold"
+            })
     void selectStatementOfAFunctionReadsTheSnapshot(String form) {
         assertThat(readAfterBooking("BEGIN; TABLE booking", form)).isEqualTo("0");
     }
@@ -92,6 +127,22 @@ class ExpressionReadTest {
         assertThat(readAfterBooking(
                         "BEGIN; TABLE venue", "DO count_by_select(), @sold := (SELECT COUNT(*) FROM booking)"))
                 .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET @sold = count_by_expression()",
+                "DO count_by_expression()",
+                "SELECT count_with_lock()",
+                "CALL assign_count(count_by_expression())"
+            })
+    void conflictInAFunctionIsReportedOnce(String form) {
+        cluster.executeScript(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT; TABLE booking");
+        cluster.executeStatement(other, OTHER_BOOKING);
+
+        assertThat(cluster.tryStatement(reader, form)).isEqualTo(1213);
+        assertThat(cluster.tryStatement(reader, "BEGIN")).isZero();
     }
 
     /** Returns {@code @sold} after {@code form}, which follows {@code start} and a booking on another node. */

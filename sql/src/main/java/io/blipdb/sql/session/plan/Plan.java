@@ -237,14 +237,13 @@ public record Plan(
 
     /** Returns whether the statement can roll its transaction back in MySQL. Clients may ignore the errors of others. */
     public boolean canFailTransaction(@Nullable Object[] parameters) {
-        return commitsFirst
-                || changesData()
-                || (usesTables() && !readsOnlyMetadata() && !hasZeroLimit(parameters));
+        return commitsFirst || changesData() || (usesTables() && !readsOnlyMetadata() && !hasZeroLimit(parameters));
     }
 
     /** Returns whether the statement, or a stored program that it can run, uses a table. */
     private boolean usesTables() {
-        return !tableUses.isEmpty() || (executable instanceof ProgramUsingStatement statement && statement.usesTables());
+        return !tableUses.isEmpty()
+                || (executable instanceof ProgramUsingStatement statement && statement.usesTables());
     }
 
     /** Clients send such a query for its column names. */
