@@ -91,7 +91,7 @@ final class HistoryCheck {
             List<FaultInterval> intervals = runScenarios(scenarios);
             List<Operation> history = round.checkHistory(
                     cluster.isRouted()
-                            ? new ErrorPolicy(onlyBlips, true, faults.getOutageNanos())
+                            ? new ErrorPolicy(onlyBlips, true, faults.getOutageNanos(), cluster.getKillNanosByNode())
                             : ErrorPolicy.forDirectConnections(onlyBlips),
                     violations);
             if (cluster.isRouted()) {

@@ -29,7 +29,8 @@ public final class ReplyChecker {
                 violations.add(Kind.UNAVAILABLE, "no reply to " + operation);
             } else if (errorCode == Operation.CONFLICT
                     && !isWriteTransaction(operation)
-                    && !policy.allowsReadOnlyConflict(operation)) {
+                    && !policy.allowsReadOnlyConflict(operation)
+ && !policy.allowsNodeCrashesError(operation)) {
                 violations.add(Kind.UNEXPECTED_ERROR, "conflict in the read-only or autocommit " + operation);
             } else if (outageError ? !policy.allowsOutageError(operation) : operation.hasNodeError()) {
                 violations.add(Kind.UNEXPECTED_ERROR, operation.toString());

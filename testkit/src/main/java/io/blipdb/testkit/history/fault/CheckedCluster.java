@@ -1,6 +1,10 @@
 package io.blipdb.testkit.history.fault;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Range;
 import io.blipdb.bench.client.Target;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
@@ -39,6 +43,7 @@ public final class CheckedCluster {
     private final LocalRouters routers;
     private final Target target;
     private final Set<Integer> stoppedNodes = new LinkedHashSet<>();
+    private final Multimap<Integer, Range<Long>> killNanosByNode = ArrayListMultimap.create();
 
     /** Starts the nodes, with a log small enough for {@link #overflowLog}. */
     public CheckedCluster(TestHosts hosts, LearnerCounts learners, int routerCount, Path logDirectory)
@@ -80,6 +85,11 @@ public final class CheckedCluster {
 
     public boolean isRouted() {
         return !routers.getRouters().isEmpty();
+    }
+
+    /** Returns, for each node index, the periods from a SIGKILL to the exit of the process. */
+    public Multimap<Integer, Range<Long>> getKillNanosByNode() {
+        return ImmutableListMultimap.copyOf(killNanosByNode);
     }
 
     public Map<String, Long> sumRouterCounters() throws IOException {
@@ -162,13 +172,16 @@ public final class CheckedCluster {
 
     /** Signals all the nodes before it waits for any. Fails if one has exited by itself. */
     void killNodes(List<Integer> nodeIndexes) throws IOException {
+        long signalNanos = System.nanoTime();
         for (int nodeIndex : nodeIndexes) {
             ProcessHandle.of(getNode(nodeIndex).getPid()).ifPresent(ProcessHandle::destroyForcibly);
         }
         for (int nodeIndex : nodeIndexes) {
             getNode(nodeIndex).kill();
+            if (stoppedNodes.add(nodeIndex)) {
+                killNanosByNode.put(nodeIndex, Range.closed(signalNanos, System.nanoTime()));
+            }
         }
-        stoppedNodes.addAll(nodeIndexes);
     }
 
     void stopNodes(List<Integer> nodeIndexes) throws IOException {

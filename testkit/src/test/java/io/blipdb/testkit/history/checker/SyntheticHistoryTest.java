@@ -3,6 +3,7 @@ package io.blipdb.testkit.history.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.ListMultimap;
@@ -154,11 +155,43 @@ class SyntheticHistoryTest {
     @ParameterizedTest
     @CsvSource({"-1, 5, false", "1047, 5, false", "-1, 15, true", "1047, 15, true"})
     void routedClientMayFailOnlyDuringAnOutage(int errorCode, long endNanos, boolean accepted) {
-        var policy = new ErrorPolicy(false, true, ImmutableRangeSet.of(Range.closed(10L, 20L)));
+        var policy = new ErrorPolicy(false, true, ImmutableRangeSet.of(Range.closed(10L, 20L)), ImmutableListMultimap.of());
         history.add(new Operation(1, 0, 0, endNanos, Outcome.UNKNOWN, errorCode, List.of(), List.of()));
         assertThat(collectViolations(violations -> ReplyChecker.checkReplies(history, policy, violations))
                         .isEmpty())
                 .isEqualTo(accepted);
+    }
+
+    /** The operation is open from 10 to 20. Each entry of {@code kills} is a node index and the time of its kill. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            true,  1213, true,  0@12 1@12,      true
+            true,  1213, true,  0@5 1@12 2@18,  true
+            false, 1213, true,  0@12 1@12,      false
+            true,  1213, false, 0@12 1@12,      false
+            true,  1105, true,  0@12 1@12,      false
+            true,  1213, true,  '',             false
+            true,  1213, true,  0@12,           false
+            true,  1213, true,  0@12 0@18,      false
+            true,  1213, true,  0@5 1@12,       false
+            true,  1213, true,  0@12 1@25,      false
+            """)
+    void routedAutocommitStatementMayFailOnlyForTwoNodesKilledDuringIt(
+            boolean isRouted, int errorCode, boolean hasCrashMessage, String kills, boolean accepted) {
+        ListMultimap<Integer, Range<Long>> killNanosByNode = ArrayListMultimap.create();
+        for (String kill : Splitter.on(' ').omitEmptyStrings().split(kills)) {
+            List<String> fields = Splitter.on('@').splitToList(kill);
+            killNanosByNode.put(Integer.valueOf(fields.getFirst()), Range.singleton(Long.valueOf(fields.getLast())));
+        }
+        String message = hasCrashMessage
+                ? "Two nodes crashed while they executed this statement, which may be the cause"
+                : "Deadlock found when trying to get lock";
+        var exchange = new Exchange("UPDATE", List.of(), "error " + errorCode + " (conn=1) " + message);
+        history.add(new Operation(1, 0, 10, 20, Outcome.ABORTED, errorCode, List.of(exchange), List.of()));
+        var policy = new ErrorPolicy(false, isRouted, ImmutableRangeSet.of(Range.all()), killNanosByNode);
+
+        assertThat(collectViolations(violations -> ReplyChecker.checkReplies(history, policy, violations)))
+                .containsExactlyElementsOf(accepted ? List.of() : List.of(Kind.UNEXPECTED_ERROR));
     }
 
     @Test
