@@ -15,7 +15,11 @@ import io.blipdb.testkit.history.client.Operation;
  * @param outageNanos the periods in which the clients may have had no node of the primary component
  * @param killNanosByNode for each node index, the periods from a SIGKILL to the exit of the process
  */
-public record ErrorPolicy(boolean onlyBlips, boolean isRouted, RangeSet<Long> outageNanos, Multimap<Integer, Range<Long>> killNanosByNode) {
+public record ErrorPolicy(
+        boolean onlyBlips,
+        boolean isRouted,
+        RangeSet<Long> outageNanos,
+        Multimap<Integer, Range<Long>> killNanosByNode) {
     private static final String NODE_CRASHES_MESSAGE = "Two nodes crashed while they executed this statement";
     private static final RangeSet<Long> ALWAYS = ImmutableRangeSet.of(Range.all());
 
@@ -46,7 +50,11 @@ public record ErrorPolicy(boolean onlyBlips, boolean isRouted, RangeSet<Long> ou
         Range<Long> operationNanos = Range.closed(operation.startNanos(), operation.endNanos());
         return isRouted
                 && operation.exchanges().stream()
-                        .anyMatch(exchange -> exchange.response() instanceof String error && error.contains(NODE_CRASHES_MESSAGE))
-                && Multimaps.filterValues(killNanosByNode, operationNanos::isConnected).keySet().size() >= 2;
+                        .anyMatch(exchange ->
+                                exchange.response() instanceof String error && error.contains(NODE_CRASHES_MESSAGE))
+                && Multimaps.filterValues(killNanosByNode, operationNanos::isConnected)
+                                .keySet()
+                                .size()
+                        >= 2;
     }
 }

@@ -30,7 +30,7 @@ public final class ReplyChecker {
             } else if (errorCode == Operation.CONFLICT
                     && !isWriteTransaction(operation)
                     && !policy.allowsReadOnlyConflict(operation)
- && !policy.allowsNodeCrashesError(operation)) {
+                    && !policy.allowsNodeCrashesError(operation)) {
                 violations.add(Kind.UNEXPECTED_ERROR, "conflict in the read-only or autocommit " + operation);
             } else if (outageError ? !policy.allowsOutageError(operation) : operation.hasNodeError()) {
                 violations.add(Kind.UNEXPECTED_ERROR, operation.toString());

@@ -155,7 +155,8 @@ class SyntheticHistoryTest {
     @ParameterizedTest
     @CsvSource({"-1, 5, false", "1047, 5, false", "-1, 15, true", "1047, 15, true"})
     void routedClientMayFailOnlyDuringAnOutage(int errorCode, long endNanos, boolean accepted) {
-        var policy = new ErrorPolicy(false, true, ImmutableRangeSet.of(Range.closed(10L, 20L)), ImmutableListMultimap.of());
+        var policy =
+                new ErrorPolicy(false, true, ImmutableRangeSet.of(Range.closed(10L, 20L)), ImmutableListMultimap.of());
         history.add(new Operation(1, 0, 0, endNanos, Outcome.UNKNOWN, errorCode, List.of(), List.of()));
         assertThat(collectViolations(violations -> ReplyChecker.checkReplies(history, policy, violations))
                         .isEmpty())
