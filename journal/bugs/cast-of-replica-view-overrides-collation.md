@@ -13,10 +13,10 @@ a view's `CAST('a' AS CHAR)`. On MariaDB, the keys of `ROLLUP` were grouped in `
 | `NAME_CONST` instead of `J` | Implicit on MariaDB alone, and BlipDB could not take the view back. |
 | `REPLACE(J, 'a', x)` | MySQL alone, where the type is one character too short unless padded. BlipDB would leave it explicit. |
 | `ELT(1, UNHEX(HEX(x)), J)` | Right on all three, as `VARCHAR(144)`. NULL on MariaDB above half of `max_allowed_packet`. Converting the digits to `ascii` gives `VARCHAR(36)`, but a binary value in BlipDB. |
-| `ELT(1, JSON_UNQUOTE(JSON_QUOTE(x)), J)` | Right on all three, as `VARCHAR(56)` on MySQL and `VARCHAR(110)` on MariaDB. Both kept every code point, and 15 MB of quotes. Only for `utf8mb4`. |
+| `ELT(1, JSON_UNQUOTE(JSON_QUOTE(x)), J)` | Right on all three, as `VARCHAR(56)` on MySQL and `VARCHAR(110)` on MariaDB. Both kept every code point, and 15 MB of quotes. On MySQL, used only for `utf8mb4`. |
 | `LEFT(..., 9)` to restore the length | Not tried: it would truncate after the table's column is widened. |
 
-**Fix.** `ImplicitSelectItems` puts the `JSON_QUOTE` form around each select item whose implicit collation comes from such a cast, or the `HEX` form for other character sets. The subquery needs three adjustments:
+**Fix.** `ImplicitSelectItems` puts the `JSON_QUOTE` form around each select item whose implicit collation comes from such a cast, or on MySQL the `HEX` form for other character sets ([not on MariaDB](long-cast-of-mariadb-view-is-null.md)). The subquery needs three adjustments:
 
 - MySQL rejects the item under `ONLY_FULL_GROUP_BY`, as no subquery equals another. A block with `GROUP BY` or `DISTINCT` therefore becomes a derived table, and is converted outside. It uses aliases, since a column list got 1054 with `ROLLUP`.
 - MySQL materializes the view, and any view on it, and then cannot update them. They are logged with `ALGORITHM=MERGE`.

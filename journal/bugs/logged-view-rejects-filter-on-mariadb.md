@@ -12,3 +12,5 @@ A `COLLATE` on every result would have overridden the columns that queries compa
 **Test.** `computedTextOfAViewIsFilteredOnAMariaDbReplica` in `ReplicationKnownIssuesTest`, and "computed text of a logged view" in `DefinitionTransferTest`.
 
 **Cost.** A query on the replica compares such a result with its own literals in its session's collation, which ignores trailing spaces.
+
+The fix [broke views that call text functions](view-with-text-function-stops-mariadb-replica.md).

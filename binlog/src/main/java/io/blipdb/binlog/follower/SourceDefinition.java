@@ -228,6 +228,7 @@ record SourceDefinition(QueryEvent event, String sql, Statement statement) {
                 utf8mb4Collation == Collation.DEFAULT ? null : utf8mb4Collation.getName(),
                 settings.hasExplicitTimestampDefaults(),
                 invoker == null ? null : SqlQuoting.quoteAccount(invoker),
+                false,
                 false);
     }
 

@@ -185,6 +185,7 @@ record Definition(SourceObject object, String sql, Map<String, String> context, 
                         isFromMariaDb ? "utf8mb4_general_ci" : null,
                         true,
                         null,
+                        false,
                         false)
                 .translateStatement(
                         settings.clientCharacterSet() == CharacterSet.LATIN1

@@ -145,11 +145,9 @@ public record DefinitionSettings(
                         connectionCollation.getCharacterSet() == CharacterSet.UTF8MB4
                                 ? connectionCollation
                                 : Collation.DEFAULT);
-        if (kind == ObjectKind.VIEW && collation == Collation.DEFAULT) {
-            // MariaDB compares a view's literals only with those of an equal collation, so they get that of its default
-            // session.
+        if (kind == ObjectKind.VIEW) {
             // The logged query names the cluster's collation where its rows depend on that.
-            collation = dialect.substituteCollation(collation);
+            collation = dialect.getCoercibleCollation(collation);
         }
         return new DefinitionSettings(String.join(",", flags), CharacterSet.UTF8MB4, collation, timeZone);
     }

@@ -46,6 +46,14 @@ public enum Dialect {
                 || (this == MARIADB && collation == collation.getCharacterSet().getBinaryCollation());
     }
 
+    /**
+     * Returns the logged collation of coercible text of {@code collation}: a view's literals and a stored function's result. MariaDB
+     * combines such values only if their collations are equal, so the default collation becomes that of its default session.
+     */
+    public Collation getCoercibleCollation(Collation collation) {
+        return collation == Collation.DEFAULT ? substituteCollation(collation) : collation;
+    }
+
     public boolean hasEquivalent(Collation collation) {
         return this == MARIADB || substituteCollation(collation) == collation;
     }

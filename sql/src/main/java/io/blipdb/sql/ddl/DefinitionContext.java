@@ -38,6 +38,7 @@ import io.blipdb.sql.parser.SqlText;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.UserName;
 import io.blipdb.sql.parser.tree.VariableScope;
+import io.blipdb.sql.routine.CompiledProgram;
 import io.blipdb.sql.type.CharacterSet;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.Temporals;
@@ -99,6 +100,10 @@ record DefinitionContext(
 
     Collation getServerCollation() {
         return Collation.forName(getVariableText("collation_server"));
+    }
+
+    private Collation getConnectionCollation() {
+        return Collation.forName(getVariableText("collation_connection"));
     }
 
     boolean hasForeignKeyChecks() {
@@ -187,14 +192,19 @@ record DefinitionContext(
                 authorizeDefiner(resolveAccount(definer), editor),
                 session.getParserOptions().replaceModes(getVariableText("sql_mode")),
                 CharacterSet.forName(getVariableText("character_set_client")),
-                Collation.forName(getVariableText("collation_connection")),
+                getConnectionCollation(),
                 editor.getOriginalCatalog().getDatabase(database).collation(),
                 session.getStatementTime().getEpochSecond());
     }
 
     /** Logs the definition of a program with its definer, which a replica could not derive from the client's text. */
-    void logProgram(CatalogEditor editor, ProgramOrigin origin, Supplier<String> text) {
-        logText(editor, text, origin.sqlMode(), ObjectKind.PROGRAM);
+    void logProgram(CatalogEditor editor, CompiledProgram program, Supplier<String> text) {
+        logText(
+                editor,
+                text,
+                program.getOrigin().sqlMode(),
+                ObjectKind.PROGRAM,
+                LoggedProgramCollation.selectCollation(program, editor.getOriginalCatalog()));
     }
 
     /** Checks that the session may add {@code foreignKeys} to the table {@code childName}. */
@@ -266,10 +276,19 @@ record DefinitionContext(
     }
 
     private void logText(CatalogEditor editor, Supplier<String> text, String sqlMode, ObjectKind kind) {
+        logText(editor, text, sqlMode, kind, getConnectionCollation());
+    }
+
+    private void logText(
+            CatalogEditor editor,
+            Supplier<String> text,
+            String sqlMode,
+            ObjectKind kind,
+            Collation connectionCollation) {
         if (isLogged && editor.hasBinaryLog()) {
             DefinitionSettings settings = DefinitionSettings.ofLoggedDefinition(
                     sqlMode,
-                    Collation.forName(getVariableText("collation_connection")),
+                    connectionCollation,
                     session.getTimeZone().getId(),
                     kind,
                     Dialect.fromVariables(editor.getOriginalCatalog().getGlobalVariables()));
@@ -278,7 +297,8 @@ record DefinitionContext(
                 bytes = SqlText.encode(SourceDialect.ofOwnStatements(
                                 ParserOptions.ofSqlMode(sqlMode),
                                 settings.connectionCollation(),
-                                Dialect.MARIADB_NO_PAD_COLLATION)
+                                Dialect.MARIADB_NO_PAD_COLLATION,
+                                connectionCollation != getConnectionCollation())
                         .translateStatement(bytes));
             }
             editor.setLoggedStatement(new LoggedStatement(

@@ -81,11 +81,13 @@ final class ImplicitSelectItems {
 
     /**
      * Both pairs of functions return their argument as a coercible value. The first has a shorter type, and no limit on MariaDB, where
-     * the result of HEX must fit {@code max_allowed_packet}. It always returns utf8mb4.
+     * the result of HEX must fit {@code max_allowed_packet}. It always returns utf8mb4, which MariaDB converts back.
      */
-    private static String formatPrefix(Collation collation) {
+    private String formatPrefix(Collation collation) {
         return " ELT(1, "
-                + (collation.getCharacterSet() == CharacterSet.UTF8MB4 ? "JSON_UNQUOTE(JSON_QUOTE(" : "UNHEX(HEX(");
+                + (dialect == Dialect.MARIADB || collation.getCharacterSet() == CharacterSet.UTF8MB4
+                        ? "JSON_UNQUOTE(JSON_QUOTE("
+                        : "UNHEX(HEX(");
     }
 
     /** The subquery is uncorrelated, and ELT uses only its collation. */

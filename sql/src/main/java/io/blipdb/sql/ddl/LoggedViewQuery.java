@@ -151,12 +151,21 @@ final class LoggedViewQuery {
                     && original.listExpressions(operands).stream().allMatch(LoggedViewQuery::isCoercible)) {
                 operands.stream()
                         .filter(operand -> hasDefaultCollation(operand) && rewriter.canAddCollation(operand))
-                        // A literal needs no conversion. MariaDB compares the rows of an IN list separately.
-                        .max(Comparator.comparing(
-                                operand -> isStringLiteral(operand) && !(node instanceof ExpressionNode.InList)))
+                        .max(Comparator.comparingInt(operand -> rankOperand(node, operand)))
                         .ifPresent(operand -> addCandidate(node, operand));
             }
         }
+    }
+
+    /** The operand of {@code comparison} with the highest rank gets the clause. */
+    private static int rankOperand(ExpressionNode comparison, ExpressionNode operand) {
+        if (comparison instanceof ExpressionNode.Comparison && operand instanceof ExpressionNode.ColumnReference) {
+            // MariaDB substitutes a literal for the unconverted column that it equals, also in the conditions of outer
+            // queries.
+            return 2;
+        }
+        // A literal needs no conversion. MariaDB compares the rows of an IN list separately.
+        return isStringLiteral(operand) && !(comparison instanceof ExpressionNode.InList) ? 1 : 0;
     }
 
     /** The literals that make up results and keys need a clause only if the replica would sort or group them differently. */

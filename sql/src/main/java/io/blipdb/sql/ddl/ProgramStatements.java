@@ -13,6 +13,7 @@ import io.blipdb.sql.account.RoleGrant;
 import io.blipdb.sql.binder.BuiltInFunctions;
 import io.blipdb.sql.binder.DataTypes;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.ProgramOrigin;
 import io.blipdb.sql.catalog.QualifiedName;
 import io.blipdb.sql.catalog.Routine;
@@ -111,7 +112,7 @@ final class ProgramStatements {
             Routine routine = buildRoutine(
                     statement, name, context.createProgramOrigin(statement.definer(), name.database(), editor));
             // Compiling the stored text checks the types of its variables.
-            var _ = CompiledProgram.ofRoutine(routine);
+            CompiledProgram program = CompiledProgram.ofRoutine(routine);
             boolean exists = catalog.findRoutine(routine.kind(), name) != null;
             if (exists && statement.ifExists() == SchemaStatement.ExistingTableAction.KEEP) {
                 return new Result(null, catalog);
@@ -131,9 +132,14 @@ final class ProgramStatements {
             grantToCreator(routine, editor, context);
             context.logProgram(
                     editor,
-                    routine.origin(),
+                    program,
                     () -> formatCreation(
-                            DefinitionText.formatRoutine(routine, quoteName(statement.name())), exists, editor));
+                            DefinitionText.formatRoutine(
+                                    routine,
+                                    quoteName(statement.name()),
+                                    Dialect.fromVariables(catalog.getGlobalVariables())),
+                            exists,
+                            editor));
             return new Result(routine, catalog);
         });
         if (result.created() == null) {

@@ -59,13 +59,13 @@ final class TriggerStatements {
                     statement.body().text(),
                     context.createProgramOrigin(statement.definer(), name.database(), editor));
             // Compiling the stored text checks its types and its columns of OLD and NEW.
-            var _ = CompiledProgram.ofTrigger(trigger, table);
+            CompiledProgram program = CompiledProgram.ofTrigger(trigger, table);
             List<Trigger> triggers = listOtherTriggers(table, name.name());
             triggers.add(choosePosition(statement, triggers, table), trigger);
             editor.putTable(new Table(table.getDefinition().withTriggers(triggers)));
             context.logProgram(
                     editor,
-                    trigger.origin(),
+                    program,
                     () -> ProgramStatements.formatCreation(
                             formatDefinition(statement, trigger), owner != null, editor));
             return () -> ProgramStatements.noteMissingDefiner(trigger.origin().definer(), catalog, context);

@@ -82,7 +82,8 @@ final class EncodingTranslator {
     private void translateCast(Cast cast) {
         DataType type = cast.type();
         TextRange range = getRange(type);
-        if (statement instanceof SchemaStatement.CreateView && losesConnectionCollation()) {
+        if ((statement instanceof SchemaStatement.CreateView && losesConnectionCollation())
+                || (dialect.isConnectionCollationSubstituted() && type.collation() == null)) {
             addConnectionCharacterSet(cast);
         }
         if (!dialect.needsCollation(type) || precedesCollateClause(range)) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param utf8mb4Collation the collation that {@code CHARSET utf8mb4} implies, by name; null if the reader of the result implies it too
  * @param quotedInvoker the account that CURRENT_USER stands for; null if unknown
  * @param isForMariaDb whether MariaDB reads the result, instead of BlipDB
+ * @param isConnectionCollationSubstituted whether {@code connectionCollation} replaces {@code utf8mb4Collation}, which casts must then name
  */
 public record SourceDialect(
         boolean isMariaDb,
@@ -20,7 +21,8 @@ public record SourceDialect(
         @Nullable String utf8mb4Collation,
         boolean hasExplicitTimestampDefaults,
         @Nullable String quotedInvoker,
-        boolean isForMariaDb) {
+        boolean isForMariaDb,
+        boolean isConnectionCollationSubstituted) {
     /** Precedes a column's name in the name of a table check that stands for MariaDB's check of that column. */
     public static final String COLUMN_CHECK_PREFIX = "column:";
 
@@ -31,9 +33,20 @@ public record SourceDialect(
 
     /** Returns BlipDB's own dialect, for a MariaDB that calls BlipDB's default collation {@code collationName}. */
     public static SourceDialect ofOwnStatements(
-            ParserOptions options, Collation connectionCollation, String collationName) {
+            ParserOptions options,
+            Collation connectionCollation,
+            String collationName,
+            boolean isConnectionCollationSubstituted) {
         return new SourceDialect(
-                false, options, CharacterSet.UTF8MB4, connectionCollation, collationName, true, null, true);
+                false,
+                options,
+                CharacterSet.UTF8MB4,
+                connectionCollation,
+                collationName,
+                true,
+                null,
+                true,
+                isConnectionCollationSubstituted);
     }
 
     /** Returns a statement that spells out what {@code text} meant on that server, or throws. */

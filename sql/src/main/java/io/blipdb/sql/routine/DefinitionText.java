@@ -1,5 +1,6 @@
 package io.blipdb.sql.routine;
 
+import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.ProgramOrigin;
 import io.blipdb.sql.catalog.Routine;
 import io.blipdb.sql.catalog.SqlQuoting;
@@ -16,9 +17,14 @@ public final class DefinitionText {
     private DefinitionText() {}
 
     public static String formatRoutine(Routine routine, String quotedName) {
+        return formatRoutine(routine, quotedName, Dialect.MYSQL);
+    }
+
+    /** {@code dialect} determines the collation of a function's result. */
+    public static String formatRoutine(Routine routine, String quotedName, Dialect dialect) {
         SqlType returnType = routine.returnType();
         return formatHeader(routine.origin(), routine.kind(), quotedName) + "(" + routine.parameterText() + ")"
-                + (returnType == null ? "" : " RETURNS " + formatReturnType(returnType)) + "\n"
+                + (returnType == null ? "" : " RETURNS " + formatReturnType(returnType, dialect)) + "\n"
                 + (routine.dataAccess().equals(Routine.DEFAULT_DATA_ACCESS) ? "" : "    " + routine.dataAccess() + "\n")
                 + (routine.deterministic() ? "    DETERMINISTIC\n" : "")
                 + (routine.invokerSecurity() ? "    SQL SECURITY INVOKER\n" : "")
@@ -44,8 +50,8 @@ public final class DefinitionText {
                 : SqlQuoting.quoteString(routine.comment());
     }
 
-    private static String formatReturnType(SqlType type) {
-        Collation collation = type.collation().getNamedCollation();
+    private static String formatReturnType(SqlType type, Dialect dialect) {
+        Collation collation = dialect.getCoercibleCollation(type.collation().getNamedCollation());
         if (type.family() != TypeFamily.STRING || collation.belongsToType()) {
             return type.toString();
         }

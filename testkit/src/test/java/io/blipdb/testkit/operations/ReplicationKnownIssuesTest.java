@@ -254,6 +254,35 @@ class ReplicationKnownIssuesTest {
                 CREATE SQL SECURITY INVOKER VIEW sale AS SELECT IF(id = 1, 'in_use', 'inactive') AS state FROM seat""", "SELECT state = BINARY 'IN_USE' FROM shop.sale");
     }
 
+    @Test
+    void textResultOfAFunctionIsFilteredOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(
+                Product.MARIADB,
+                """
+                SET NAMES utf8mb4;
+                CREATE FUNCTION get_label() RETURNS VARCHAR(9) DETERMINISTIC SQL SECURITY INVOKER RETURN 'vip';
+                CREATE SQL SECURITY INVOKER VIEW report AS SELECT get_label() AS name UNION ALL SELECT 'total'""",
+                "SELECT shop.get_label() = 'VIP'",
+                "SELECT name FROM shop.report WHERE name = 'vip'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT shop.get_label() = 'vip '", "CALL shop.compare_literals()"})
+    @ExpectedFailure(issue = "function_result_has_general_collation_on_mariadb", message = "the replica's rows")
+    void functionAndItsCallerKeepTheDefaultCollationOnAMariaDbReplica(String query) throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                SET NAMES utf8mb4;
+                CREATE FUNCTION get_label() RETURNS VARCHAR(9) DETERMINISTIC SQL SECURITY INVOKER RETURN 'vip';
+                CREATE PROCEDURE compare_literals() SQL SECURITY INVOKER SELECT get_label(), 'a ' = 'a'""", query);
+    }
+
+    @Test
+    void castAboveHalfOfMaxAllowedPacketKeepsItsValueOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                SET NAMES utf8mb3 COLLATE utf8mb3_unicode_ci;
+                CREATE SQL SECURITY INVOKER VIEW document AS SELECT CAST(REPEAT('a', 600000) AS CHAR) AS body""", "SELECT body IS NULL FROM shop.document");
+    }
+
     private void assertReplicaApplies(String script) throws Exception {
         assertReplicaApplies(Product.MYSQL, script);
     }
@@ -262,8 +291,11 @@ class ReplicationKnownIssuesTest {
     private void assertReplicaApplies(Product product, String script, String... queries) throws Exception {
         boolean isMySql = product == Product.MYSQL;
         try (LocalCluster cluster = Operator.createCluster(directory.resolve("cluster"), 1);
-                var replica =
-                        new SourceServer(product, directory.resolve("replica"), "--loose-replica-parallel-workers=0")) {
+                var replica = new SourceServer(
+                        product,
+                        directory.resolve("replica"),
+                        "--loose-replica-parallel-workers=0",
+                        "--max-allowed-packet=1M")) {
             cluster.start();
             LocalNode node = cluster.getNode("node1");
             List<String> end;
