@@ -35,3 +35,16 @@ Testers also read the changes to existing tests in their areas. These are not as
 | `SnapshotPrivilegeTest` | A view without its definer is 1045 instead of 1356. | That is MySQL's error. The read is still refused. |
 | `MappedWitnessTest` | A witness without a known volume no longer counts. | [It could be stale](bugs/stale-witness.md). |
 | `DefinitionCorpus` | An error on the origin satisfies a pattern for a difference. One view that casts a column became a procedure, so the follower's view casts only a constant. | That view shows the open `replica_view_loses_collation_of_cast`, which has its own test. |
+
+## Of the later fixes and the speed changes
+
+| Area | Finds | What held |
+|---|---|---|
+| `SET` and `DO`, logged views, the audit log, lock cycles, promotions and the router's count of crashes | 3 regressions: a nested function read the snapshot, a conflict was reported twice, and a view stopped a MariaDB replica | No change without a record on full volumes; seven faults of a zone without an error; 24 fatal statements that each reached two nodes |
+| The lock manager's monitors, resignations, catch-up and the early warm-up | None | 412,000 recorded operations through 88 faults, and 400,000 locking transactions through 253 blips |
+
+The histories had only 300 to 1,000 operations a second, so they did not reach the router's pacing, pinned threads or deferred drains. Those ran under faults only in the on-sale, whose answers were checked.
+The checker left 31 shards undecided, and made four kinds of report. An illegal order was its own mistake, for a call that was killed before its commit. A 1213 after two crashes and a 1047 for a session that could not move are documented.
+Seven requests of 5 to 11 s on cold nodes were attributed to a lack of CPU, without a control run.
+
+Nobody has yet tried to break the repairs of those three regressions, the casts of logged views, or the new wake-ups of `range_upgrades_stop_cluster`, other than by two of those histories.

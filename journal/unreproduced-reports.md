@@ -75,6 +75,12 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - `REGEXP REPEAT('\\p{', 21000)` outlasted a time limit of 1 s by 6 s: the translation of a pattern is quadratic, and cannot be interrupted.
 - In a definer's procedure, the roles of `SET ROLE` do not reach a routine of the same definer, which gets 1142 where MySQL succeeds.
 
+In the tests of the speed changes, on overloaded machines:
+
+- A routed `LOCK TABLES` waited 77 s while later ones passed. A waiter that moves probably loses its position in the queue.
+- Autocommit updates of two rows beside transactions took 3.5 to 5 s under blips of at most 1 s. They may starve by yielding. Release 0.4.0 was not compared.
+- A node did not start once on a volume that the test had filled again after the ballast was freed. Its log was not kept.
+
 ## Only read in the code, and not tried
 
 - `LockCapacity.fitRequest` may drop the locks of unique keys when requests race at half of the lock table's capacity.
@@ -86,3 +92,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 - One release that grants thousands of requests, each of which then searches far for a cycle, may be quadratic within one log entry.
 - `CounterReservations.checkWrites` does not test a passing upgrade against the columns that the passed holders have read. `LockRules.mayCloseCycle` may miss a request that has released all of its holder's locks.
 - An index on an ordinary expression may keep values of release 0.2.0 between the upgrade and [the scan of its row](table-migration.md). A test needs a new fixture, and a way to suspend that scan.
+- A replica records the heartbeat that is forwarded back to it (`HolderMonitor.recordHeartbeat`). If that is over 150 ms old, it may revoke its own holders. `pendingMaintenanceCount` then stays above 0, and it revokes and releases nothing more.
+  One run with a round trip of 220 ms showed no symptom, but could not observe that counter.
+- A program that is logged for MariaDB before the view that it reads exists probably gets 1267 there.

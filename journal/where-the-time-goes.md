@@ -64,7 +64,7 @@ The phases of a request in the first closed loop, in ms. With five machines, the
 **The machines mostly waited, for their own cores.** Two were idle while four threads were runnable: the guest kernel packs woken threads onto busy cores, so each handoff takes milliseconds. Pinning each event loop to a core, in alternating
 slices of 6 s, gave 1.19, 0.98, 1.04, 1.11, 1.18 and 1.26 times the rate. A higher priority for the group and log threads, with a lower one for drain and compaction, gave 1.11, 0.91 and 0.99.
 
-**The last machine was last because of its host.** Applying the others' writes took all that it had left, and the routers rightly gave it nothing. On the large store, compaction wrote 7 KB for each transaction instead of 3.4, three
+**Each cell ranks the machines by itself. The slowest was last because of its host.** Applying the others' writes took all that it had left, and the routers rightly gave it nothing. On the large store, compaction wrote 7 KB for each transaction instead of 3.4, three
 stores throttled their writes, and deliveries waited there for 33 to 153 ms instead of 2. The routers moved 1,000 sessions a second throughout, and a healthy node's share swung by a factor of 2.5 within a minute.
 
 | Blip of 8 s at 18,000/s | Blip p99 | First second's p99 | Slowest |
@@ -197,7 +197,7 @@ What are the release's figures on five machines: its capacity in three runs, dir
 
 ## Last run
 
-7ace8634, and 350ef080 for the last matrix. [The manual](../docs/performance.md) has the figures. At any time one to three of the five hosts withheld 2 to 5 cores of their node, and which ones changed every few minutes.
+7ace8634, and 350ef080 for the last matrix. The figures follow [below](#the-figures-of-release-040). At any time one to three of the five hosts withheld 2 to 5 cores of their node, and which ones changed every few minutes.
 
 | Second closed loop, 28,344/s | Floor | The four that served | The starved one |
 |---|--:|--:|--:|
@@ -216,8 +216,121 @@ So four nodes committed 28,000 to 30,400 a second, where five had committed as m
 - Five blips at 12,000/s a quarter of an hour earlier, with 5 withheld cores instead of 9, had a p99 of 303 and 297 ms for the pauses, 221 and 190 for the hosts' isolation, and 268 for the sequencer's zone.
 - The direct run's verification reported different seat checksums on eight of ten clients. Its snapshots raced with abandoned commits that a starved node still delivered. That was reproduced on one machine, where the quiet nodes were equal; these nodes' data was gone by then.
 
+## The figures of release 0.4.0
+
+### Capacity
+
+| Closed loop, after 45 s of warm-up | Transactions/s | Write p50; p99 of the worst client, ms | The nodes' CPU for each, µs | Cores that the hosts withheld, of 40 |
+|---|--:|--:|--:|--:|
+| Routers, 25 s, first run | 30,400 | 185; 468 | 637 | 5.5 |
+| Second run | 28,344 | 207; 421 | 674 | 6.4 |
+| Third run | 26,904 | 180; 858 | 714 | 7.1 |
+| Routers, with a two-node zone down | 15,313 | 327; 901 | 658 | 6.7 of 24 |
+| Direct connections, evenly spread over the nodes | 9,867 | 617; 1,865 | 1,276 | 9.0 |
+| Routers, ten minutes, other machines | 27,580 | 189; 437 | 822 | 0.4 |
+
+The long run began with 3 GB of history and ended with 12 GB on disk, which is what those machines hold. Its rate fell from 30,400 to 25,000 as compaction set in. Larger stores are unmeasured.
+
+### Blips
+
+Through routers at 12,000 transactions a second, 30 blips followed each other for ten minutes, with no view change and no full copy. **The median blip p99 was 317 ms, and only six met the target of 250.**
+The slowest request took 4.1 s. The hosts withheld 9.3 of 40 cores, and over half of one node's, so four nodes carried the load before any fault.
+
+| Fault of 8 s; ms | Aimed at the sequencer: blip p99 | First second's p99 | At a member: blip p99 | First second's p99 |
+|---|--:|--:|--:|--:|
+| Pause | 655 | 729 | 317 | 245 |
+| Isolation from peers and clients | 360 | 487 | 332 | 218 |
+| Isolation of its zone | 393 | 365 | 203 | 184 |
+| CPU starvation | 369 | 668 | 317 | 479 |
+| Isolation from peers | 831 | 823 | 553 | 623 |
+| Outbound cut | 377 | 397 | 401 | 274 |
+| Inbound cut | 492 | 375 | 225 | 210 |
+| One-way cut of a link | 239 | 239 | 254 | 182 |
+| Star | 249 | 187 | 2,392 | 1,327 |
+| Chain | 1,294 | 1,507 | 852 | 795 |
+| Bridge | 239 | 248 | 422 | 240 |
+| Lossy links | 289 | 215 | 301 | 569 |
+| Lossy node | 262 | 214 | 194 | 224 |
+| Flapping links | 315 | 234 | 272 | 350 |
+| Flapping node | 289 | 346 | 281 | 449 |
+
+Two other runs on those machines did worse, because slow hosts left no slack:
+
+- **At 20,000/s,** client machines that lost up to 5.7 of their 8 cores fell up to a minute behind, and the nodes were saturated in the second half. The blip p99 was 0.4 to 63 s, with no failed request.
+  Without the client that was behind before any fault, the first 14 blips had 326 to 1,966 ms, with a median of 395.
+- **With direct connections at 12,000/s** through two pauses, the clients of a starved node fell 33 s behind, and 266,393 requests were still unanswered at the end. The write p99 was 21 s.
+  Eight of ten clients also reported different checksums of the nodes. A [race in the benchmark's verification](bugs/on-sale-compares-snapshots-of-different-instants.md), since fixed, reproduces that, but that run's data was not checked again. Routers move the sessions off such a node.
+
 ## Questions for release 0.5.0
 
 At 18,000 transactions a second the median write takes 120 ms on five machines, against 33 when idle. Which waits make up the difference, the routers' and the tunnel's included, and do paced writes, fewer active threads or
 another placement remove them? On one machine a packet costs little and no host withholds cores, so this takes five machines for the nodes and eight for the routers and clients. The same machines then show the blips, the
 saturated rate and a restart.
+
+The last questions were how the changes together compare with 5dee1c59. Two sets of 13 machines ran the two builds in opposite order, so that each build ran four times within half an hour.
+
+## Release 0.5.0
+
+The speed changes of b9d42564, as A1, A3, B2 and B4, against 5dee1c59. Each run is a new cluster, ten blips of 8 s at 18,000/s, and 30 s in a closed loop. Every answer was checked, and no request failed.
+[The manual](../docs/performance.md#five-machines) has each blip of the new build.
+
+| | A1, new | A2, old | A3, new | A4, old | B1, old | B2, new | B3, old | B4, new | Target |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cores withheld from a node during the blips, mean | 0.56 | 1.01 | 1.15 | 1.43 | 0.62 | 1.37 | 1.72 | 0.81 | |
+| Median [probe](pacing-of-event-loops.md#method), ms | 4.4 | 4.3 | 5.0 | 5.7 | 4.2 | 6.4 | 5.5 | 5.1 | |
+| Write p50, ms | 76 | 120 | 137 | 181 | 100 | 158 | 236 | 121 | 45 |
+| Blip p99 of one node or of links: median | 174 | 370 | 463 | 490 | 201 | 328 | 711 | 377 | 150 |
+| The worst | 428 | 457 | 1,409 | 700 | 313 | 414 | 2,753 | 1,032 | 150 |
+| Blip p99 of a two-node zone | 991 | 520; 705 | 684 | 4,751; 3,129 | 385 | 934 | 1,876; 594 | 356; 463 | 250 |
+| Cores withheld at saturation | 1.13 | 0.59 | 1.10 | 1.45 | 1.62 | 1.37 | 1.03 | 0.64 | |
+| Saturated, transactions/s | 31,857 | 28,527 | 31,507 | 23,309 | 22,508 | 30,349 | 23,815 | 31,263 | 45,000 |
+| The nodes' CPU for each, µs | 706 | 740 | 715 | 802 | 827 | 720 | 815 | 754 | 240 |
+| Failover moves a second | 11.3 | 12.8 | 4.2 | 71.8 | 66.4 | 1.7 | 25.1 | 3.7 | 5 |
+
+**The capacity rose by a third, and no gain in the write p50 or the typical blip is shown.** Both follow the withheld cores in either build. The new build's worst blip of a zone was 1 s against 4.8, but it also met better hosts.
+The old build saturated at 31,300 on the machines of an earlier day, so only figures of one series can be compared.
+
+An earlier run of most of these changes had blip p99s of 0.3 to 10.6 s, because one client's host withheld 3.8 cores and it fell 11 s behind. Its median client had 120 to 305 ms. One node's fault injector had not started, so the run is left out.
+
+Afterwards d7b1b6b6 ran once on each set at 30,000/s, through a restart, and without a zone; the manual has those figures. The hosts were at their worst, and 30,000/s was above what either set held.
+The restarts reached 18,000/s after 16 and 17 s, against [24 to 37 s](restart-under-load.md) in a closed loop on other machines. Both kept the page cache, so neither replaces the 39 s after a power loss.
+In one of them 702 requests failed, and all that were printed had the 1213 for two crashed nodes. Probably the nodes were killed far enough apart for a request to visit two.
+
+On one machine, three alternating runs of 5dee1c59 and b9d42564 showed no cost to small pools or the idle latency. With nodes 2 ms apart, the medians of four patterns of a hot event changed by 0 to +5%.
+
+| A3, saturated: 3.2 times the limit's time | Floor | Best machine | Median | Last |
+|---|--:|--:|--:|--:|
+| Barrier: queue, round and commit position, ms | 2 | 10.9 | 12.8 | 17.1 |
+| Barrier: apply | 0.1 | 4.2 | 6.9 | 36.3 |
+| Ordering a writeset | 3 | 15.3 | 18.9 | 27.7 |
+| Until the event loop continues | 0 | 1.7 | 1.8 | 2.4 |
+| Cores of the event loops | | 2.9 | 2.6 | 1.1 |
+| Cores for apply and the store | | 1.2 | 1.4 | 2.0 |
+| Cores idle | | 0.8 | 1.1 | 1.2 |
+| Cores withheld | | 0.2 | 0.9 | 2.1 |
+
+The last machine was last because of its slower processor and its host. Applying and storing the others' writes took two of its cores.
+
+### Each change's own gain
+
+| Change | Gain, with its standard error |
+|---|---|
+| [A monitor for each transaction's locks](blocked-event-loops.md) | 6.1% (1.4) at saturation; 7.6% (3.0) with three nodes |
+| [Cores for the serial threads](thread-placement.md#the-serial-threads) | 6.5% (1.4) at saturation; none with three nodes |
+| [Paced routers](pacing-of-event-loops.md) | 2.6% (0.9) at saturation |
+| [Deferred compaction and drains](background-work-during-blips.md) | 11% more capacity during a blip |
+| [Fewer failovers](needless-failovers.md) | 0 moves against 1,524 in 75 s, side by side |
+| [A restart](restart-under-load.md) | About 50% more commits in the first 25 s |
+| [Catch-up](catch-up-at-the-source.md), [resignations](resignations.md), [the return of sessions](zone-loss.md) | Shown in models only |
+
+The first three multiply to 16%. The rest of the 33% is not attributed, and the four runs of the old build alone differ by 27%.
+
+### What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| A write p50 of 45 ms, and a blip p99 of 150 | The network and the hosts | A write waits for 10.5 round trips, and [none can go](blocked-event-loops.md#the-rounds-of-the-on-sale). A bare one has a median of 4.2 to 6.4 ms under this load, so they alone take 44 to 67 ms. |
+| The p99 of all clients | Starved client machines | One client is an eighth of all writes. In 13 of the 40 blips the worst client's p99 was over twice the median client's. |
+| 250 ms for a two-node zone | A quorum of three out of three | [Its p99 follows the withheld cores](background-work-during-blips.md#result): 228 to 360 ms below 0.6 of them, and over 2.6 s at 1.8. |
+| 45,000/s, and any slack at 30,000 | CPU | The best machine had 0.8 idle cores. Every node spends 1.4 on applying and storing, and the tunnel takes about as much. |
+| 15 s after a restart | Replay and compilation | [They end](restart-under-load.md#what-stands-in-the-way) after 10 to 14 s and about 25 s of compiler time. |
