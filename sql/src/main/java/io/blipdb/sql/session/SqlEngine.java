@@ -123,7 +123,7 @@ public final class SqlEngine implements AutoCloseable {
         loginFailures = new LoginFailureCounter(transactionManager, workers::execute);
         planCache = new PlanCache(new StatementPlanner(
                 transactionManager, catalogService, workers::executeOnPlatformThread, binaryLogProvider));
-        autoIncrementAllocator = new AutoIncrementAllocator(transactionManager);
+        autoIncrementAllocator = new AutoIncrementAllocator(transactionManager, workers::executeInBackground);
         namedLocks = new NamedLockService(
                 transactionManager,
                 Keys.getKeyspaceStart(CatalogKeys.NAMED_LOCK_KEYSPACE_ID),

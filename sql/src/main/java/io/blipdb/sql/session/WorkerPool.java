@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,8 @@ final class WorkerPool implements AutoCloseable {
     private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
 
+    private final Set<Thread> backgroundThreads = ConcurrentHashMap.newKeySet();
+
     /** They wait for a task on a platform thread, which computes in their slot. */
     private final Multiset<Thread> delegatingThreads = ConcurrentHashMultiset.create();
 
@@ -72,6 +75,19 @@ final class WorkerPool implements AutoCloseable {
 
     void execute(Runnable task) {
         executor.execute(trackTask(task));
+    }
+
+    /** Runs a task that may wait for a quorum and that no KILL ends, so neither {@link #awaitIdle} nor {@link #close} waits for it. */
+    void executeInBackground(Runnable task) {
+        Thread thread = Thread.ofVirtual().unstarted(() -> {
+            try {
+                task.run();
+            } finally {
+                backgroundThreads.remove(Thread.currentThread());
+            }
+        });
+        backgroundThreads.add(thread);
+        thread.start();
     }
 
     /** The lease of the caller's slot does not expire until {@code task} ends, so that must give the slot up before it waits. */
@@ -169,7 +185,8 @@ final class WorkerPool implements AutoCloseable {
 
     private boolean isAnyTaskRunnable() {
         return queuedTaskCount.get() > 0
-                || busyThreads.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
+                || Stream.concat(busyThreads.stream(), backgroundThreads.stream())
+                        .anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
     }
 
     void awaitIdle(Duration timeout) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,22 @@ class WorkerPoolTest {
         assertThat(wasGrantedEarly).isFalse();
         assertThat(slot).succeedsWithin(TIMEOUT);
         workerEnd.complete(true);
+    }
+
+    @Test
+    void backgroundTaskCountsAsRunningButDoesNotDelayAStop() {
+        var mayEnd = new AtomicBoolean();
+        workers.executeInBackground(() -> {
+            while (!mayEnd.get()) {
+                Thread.onSpinWait();
+            }
+        });
+
+        boolean wasRunning = workers.hasRunningTask();
+        workers.awaitIdle(Duration.ofDays(1));
+        mayEnd.set(true);
+
+        assertThat(wasRunning).isTrue();
     }
 
     @Test

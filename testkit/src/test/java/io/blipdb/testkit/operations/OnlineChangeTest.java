@@ -68,10 +68,10 @@ class OnlineChangeTest {
             cluster.getNode("node2").kill();
             String fifth = createSpecification("node5");
             runBlipDb(0, "config", "add-member", "--output-dir", directory, "--member", fifth, "--replace", "node2");
-            LocalCluster.open(directory).getNode("node5").start();
-            runBlipDb(0, "member", "add", config, "--id", 4, "--member", fifth, "--replace", "node2");
             LocalNode replacement = LocalCluster.open(directory).getNode("node5");
-            waitUntil("node5 runs", () -> replacement.findProcess().isPresent());
+            replacement.start();
+            waitUntil("node5 runs", () -> answersStatusRequest(replacement));
+            runBlipDb(0, "member", "add", config, "--id", 4, "--member", fifth, "--replace", "node2");
             waitForVote(replacement);
 
             runBlipDb(0, "member", "reweight", config, "node5", 2);
@@ -113,6 +113,15 @@ class OnlineChangeTest {
         node.start();
         waitForVote(node);
         return node;
+    }
+
+    private static boolean answersStatusRequest(LocalNode node) {
+        try {
+            var _ = node.getAdminClient().fetchStatus();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static void waitForVote(LocalNode node) throws Exception {

@@ -6,6 +6,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.executor.write.sequence.AutoIncrementSequence;
 import io.blipdb.sql.executor.write.sequence.StoredCounter;
+import java.util.concurrent.Executor;
 
 /** The AUTO_INCREMENT sequences of one node. Thread-safe. */
 public final class AutoIncrementAllocator {
@@ -14,10 +15,10 @@ public final class AutoIncrementAllocator {
 
     private final LoadingCache<Integer, AutoIncrementSequence> sequences;
 
-    public AutoIncrementAllocator(TransactionManager transactionManager) {
+    public AutoIncrementAllocator(TransactionManager transactionManager, Executor reservationExecutor) {
         sequences = Caffeine.newBuilder()
                 .maximumSize(MAX_SEQUENCE_COUNT)
-                .build(id -> new AutoIncrementSequence(new StoredCounter(transactionManager, id)));
+                .build(id -> new AutoIncrementSequence(new StoredCounter(transactionManager, id, reservationExecutor)));
     }
 
     public AutoIncrementSequence getSequence(Table table) {

@@ -10,6 +10,7 @@ import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.CatalogCodec;
 import io.blipdb.sql.catalog.CatalogKeys;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredCounter implements SequenceSource {
     private final TransactionManager manager;
+    private final Executor reservationExecutor;
     private final byte[] counterKey;
     private final byte[] reservationsKey;
     private final byte[] highestValueKey;
 
-    public StoredCounter(TransactionManager manager, int autoIncrementId) {
+    public StoredCounter(TransactionManager manager, int autoIncrementId, Executor reservationExecutor) {
         this.manager = manager;
+        this.reservationExecutor = reservationExecutor;
         counterKey = CatalogKeys.encodeAutoIncrementKey(autoIncrementId);
         reservationsKey = CatalogKeys.encodeReservationsKey(autoIncrementId);
         highestValueKey = CatalogKeys.encodeHighestValueKey(autoIncrementId);
@@ -32,7 +35,7 @@ public final class StoredCounter implements SequenceSource {
 
     @Override
     public CompletableFuture<Reservations> reserveValues(Supplier<Reservations.Request> requestSupplier) {
-        return CompletableFuture.supplyAsync(() -> commitReservation(requestSupplier), Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(() -> commitReservation(requestSupplier), reservationExecutor);
     }
 
     @Override
