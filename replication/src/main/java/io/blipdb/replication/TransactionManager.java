@@ -50,6 +50,9 @@ public interface TransactionManager {
     /** Returns whether this node is in the primary component, and the cluster has the version of this release. */
     boolean isPrimary();
 
+    /** Returns whether a quorum has answered a read barrier that began in the last 200 ms. Calls keep that lease renewed. */
+    boolean hasQuorumLease();
+
     /**
      * Returns a number that increases whenever this node leaves the primary component or the view. If it is unchanged
      * after a read barrier, the other members have had this one in their view throughout.

@@ -9,6 +9,7 @@ import io.blipdb.group.DeliveryPosition;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupListener;
 import io.blipdb.replication.DeltaEvaluator;
+import io.blipdb.replication.LeaseClock;
 import io.blipdb.replication.PeerMessenger;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.replication.apply.Applier;
@@ -31,6 +32,7 @@ import io.blipdb.replication.resource.BlipDetector;
 import io.blipdb.replication.resource.ClusterResources;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
+import io.blipdb.replication.snapshot.QuorumLease;
 import io.blipdb.replication.snapshot.ReadBarrier;
 import io.blipdb.replication.transaction.MemoryBudget;
 import io.blipdb.replication.transaction.TransactionServices;
@@ -70,6 +72,7 @@ public final class ReplicaCore {
     private final ChangeCapture capture;
     private final Applier applier;
     private final AppliedState appliedState;
+    private final QuorumLease quorumLease;
     private final TransactionServices services;
     private final ReplicaVerifier verifier;
     private final FullCopyService fullCopies;
@@ -123,12 +126,13 @@ public final class ReplicaCore {
         appliedState = applier.getAppliedState();
         var validator =
                 new Validator(appliedState, applier::getCatalogHistory, evaluator, contention, workers, counters);
+        quorumLease = new QuorumLease(group::requestBarrier, new LeaseClock(ticker, environment.wallClock()));
         services = new TransactionServices(
                 appliedState,
                 new ReadBarrier(
                         round -> {
                             counters.increment(Counter.BARRIER_ROUNDS);
-                            group.requestBarrier(round);
+                            quorumLease.requestRound(round);
                         },
                         appliedState,
                         counters.getStages()),
@@ -168,7 +172,16 @@ public final class ReplicaCore {
         archiveMessenger = new GroupPeerMessenger(group, applier, Channel.ARCHIVE);
         viewProgress = new ViewProgress(group, applier, appliedState, controlExecutor);
         transactionManager = new ReplicaTransactionManager(
-                messenger, activityMessenger, services, store, group, applier, viewProgress, fullCopies, guard);
+                messenger,
+                activityMessenger,
+                services,
+                store,
+                group,
+                applier,
+                viewProgress,
+                quorumLease,
+                fullCopies,
+                guard);
         applyTask = new CoalescedTask(applyExecutor, this::applyDeliveries);
         tickTasks = List.of(
                 new CoalescedTask(applyExecutor, () -> applier.onTick(events)),
@@ -219,7 +232,9 @@ public final class ReplicaCore {
             drainedMembers.onTick();
             store.setBackgroundWorkDeferred(blips.detectBlip());
             services.resources().onTick(fullCopies.isReceiving());
-            if (!appliedState.isPrimary()) {
+            if (appliedState.isPrimary()) {
+                quorumLease.renewIfDue();
+            } else {
                 services.committer().abandonBroadcastCommits();
             }
             tickTasks.forEach(CoalescedTask::schedule);

@@ -1,11 +1,12 @@
 package io.blipdb.replication.node;
 
 import com.google.common.base.Ticker;
+import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * The executors, clock and limits of a {@link ReplicaCore}. No executor may run a task on the submitting thread's
+ * The executors, clocks and limits of a {@link ReplicaCore}. No executor may run a task on the submitting thread's
  * stack.
  *
  * @param applyExecutor serial; blocks on the store
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
  * @param controlExecutor serial; never blocks, so that locks and timeouts work during a disk stall
  * @param transferExecutor serial; blocks on checkpoint files
  * @param workerExecutor may be parallel; runs long validations, checksums and fsync calls
+ * @param wallClock only ends leases
  * @param firstUniqueId a random start for transaction and checkpoint ids, so that they differ between process starts
  * @param failureHandler is told once why the node has stopped serving
  */
@@ -23,5 +25,6 @@ public record ReplicaEnvironment(
         Executor transferExecutor,
         Executor workerExecutor,
         Ticker ticker,
+        InstantSource wallClock,
         long firstUniqueId,
         Consumer<Throwable> failureHandler) {}

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +41,7 @@ final class ReplicaThreads {
                 transferThread,
                 workerThreads,
                 Ticker.systemTicker(),
+                InstantSource.system(),
                 firstUniqueId,
                 failureHandler);
     }

@@ -18,6 +18,7 @@ import io.blipdb.replication.fullcopy.FullCopyProgress;
 import io.blipdb.replication.fullcopy.FullCopyService;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.snapshot.QuorumLease;
 import io.blipdb.replication.transaction.ReplicatedTransaction;
 import io.blipdb.replication.transaction.TransactionServices;
 import io.blipdb.storage.DiskSpace;
@@ -39,6 +40,7 @@ record ReplicaTransactionManager(
         Group group,
         Applier applier,
         ViewProgress viewProgress,
+        QuorumLease quorumLease,
         FullCopyService fullCopies,
         FailureGuard guard)
         implements TransactionManager {
@@ -91,6 +93,11 @@ record ReplicaTransactionManager(
     @Override
     public boolean isPrimary() {
         return services.appliedState().isPrimary();
+    }
+
+    @Override
+    public boolean hasQuorumLease() {
+        return quorumLease.isValid();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.blipdb.replication.node.ReplicaCore;
 import io.blipdb.replication.node.ReplicaEnvironment;
 import io.blipdb.replication.node.ReplicaOptions;
 import io.blipdb.storage.memory.MemoryStore;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -35,6 +36,7 @@ public final class TestNode {
                 executors.get(),
                 scheduler.createExecutor(() -> running && !workersPaused),
                 scheduler,
+                () -> Instant.EPOCH.plusNanos(scheduler.read()),
                 scheduler.getRandom().nextLong(),
                 cause -> failure = cause);
         this.core = new ReplicaCore(store, group, evaluator, options, environment);

@@ -28,11 +28,20 @@ final class PrivilegeLease {
         this.transactionManager = transactionManager;
     }
 
-    /** The holder of a named lock or a table lock must not read once the other nodes may have released that lock. */
-    boolean coversStatement(Plan plan, long startNanos) {
+    /**
+     * A node without a quorum must not answer, even from an old snapshot. The holder of a named lock or a table lock must not read
+     * once the other nodes may have released that lock.
+     */
+    boolean coversStatement(Plan plan) {
         return !plan.needsLatestCommits()
-                && session.getEngine().getViewLease().coversStatement(startNanos)
+                && transactionManager.hasQuorumLease()
+                && session.getEngine().getViewLease().coversStatement()
                 && !session.holdsSessionLocks();
+    }
+
+    /** Accompanies the first statement of a transaction, whose lock request may replace the barrier that would renew the lease. */
+    void startRenewals() {
+        var _ = transactionManager.hasQuorumLease();
     }
 
     /** Precedes the check of the privileges of a write that has had no read barrier. */

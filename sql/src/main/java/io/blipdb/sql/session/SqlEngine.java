@@ -3,6 +3,7 @@ package io.blipdb.sql.session;
 import com.google.common.annotations.VisibleForTesting;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.Keys;
+import io.blipdb.replication.LeaseClock;
 import io.blipdb.replication.PlatformThreads;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.account.AccountIdentity;
@@ -105,7 +106,7 @@ public final class SqlEngine implements AutoCloseable {
         clusterVariables = new GlobalVariables(catalogTransactions, binaryLog);
         globalVariables = clusterVariables.getValues();
         localCatalog = new LocalCatalog(transactionManager, catalogCache, clusterVariables);
-        viewLease = new ViewLease(transactionManager, localCatalog);
+        viewLease = new ViewLease(transactionManager, localCatalog, LeaseClock.SYSTEM);
         sessions = new SessionRegistry(transactionManager.getLocalMemberId());
         peerSessions = new PeerSessions(sessions, transactionManager.getPeerMessenger(), transactionManager::isPrimary);
         activity = new ClusterActivity(sessions, statementDigests, transactionManager.getActivityMessenger());

@@ -215,7 +215,7 @@ final class StatementPipeline {
                 || (keepsSnapshot()
                         && !request.isReplay()
                         && (prefersCurrentReads(plan)
-                                || !session.getPrivilegeLease().coversStatement(plan, request.getStartNanos())));
+                                || !session.getPrivilegeLease().coversStatement(plan)));
     }
 
     private boolean keepsSnapshot() {
@@ -249,6 +249,9 @@ final class StatementPipeline {
         position = transaction.isAutocommitted()
                 ? StatementPosition.ONLY
                 : transaction.hasSnapshot() ? StatementPosition.LATER : StatementPosition.FIRST;
+        if (position == StatementPosition.FIRST) {
+            session.getPrivilegeLease().startRenewals();
+        }
         if (plan.changesData() && keepsSnapshot()) {
             session.getPrivilegeLease().recordWrite();
         }

@@ -1,11 +1,13 @@
 package io.blipdb.sql.session;
 
+import io.blipdb.replication.LeaseClock;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.error.PeriodicTasks;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether the other members still have this node in their view, without waiting. An account statement waits for every
@@ -25,16 +27,19 @@ final class ViewLease implements AutoCloseable {
 
     private final TransactionManager transactionManager;
     private final LocalCatalog catalog;
+    private final LeaseClock clock;
+    private final long nanosPerPercent;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("view-lease").daemon().factory());
     private final AtomicBoolean isRenewing = new AtomicBoolean();
     private volatile boolean isStarted;
-    private volatile long loginExpiryNanos = System.nanoTime();
-    private volatile long statementExpiryNanos = loginExpiryNanos;
+    private volatile LeaseClock.@Nullable Timestamp barrierStart;
 
-    ViewLease(TransactionManager transactionManager, LocalCatalog catalog) {
+    ViewLease(TransactionManager transactionManager, LocalCatalog catalog, LeaseClock clock) {
         this.transactionManager = transactionManager;
         this.catalog = catalog;
+        this.clock = clock;
+        nanosPerPercent = transactionManager.getEvictionTimeout().toNanos() / 100;
     }
 
     /** A simulation, whose time is virtual, does not call it. Its lease lasts while the node is primary. */
@@ -45,12 +50,12 @@ final class ViewLease implements AutoCloseable {
     }
 
     boolean isValid() {
-        return transactionManager.isPrimary() && (!isStarted || System.nanoTime() - loginExpiryNanos < 0);
+        return transactionManager.isPrimary() && isYoungerThan(LOGIN_PERCENT_OF_TIMEOUT);
     }
 
-    /** Returns whether the node had the lease at {@code startNanos}. A statement checks by itself that the node is primary. */
-    boolean coversStatement(long startNanos) {
-        return !isStarted || startNanos - statementExpiryNanos < 0;
+    /** A statement checks by itself that the node is primary. */
+    boolean coversStatement() {
+        return isYoungerThan(STATEMENT_PERCENT_OF_TIMEOUT);
     }
 
     @Override
@@ -58,16 +63,19 @@ final class ViewLease implements AutoCloseable {
         timer.shutdownNow();
     }
 
+    private boolean isYoungerThan(int percentOfTimeout) {
+        LeaseClock.Timestamp start = barrierStart;
+        return !isStarted || (start != null && clock.measureAgeNanos(start) < nanosPerPercent * percentOfTimeout);
+    }
+
     private void renewLease() {
         if (!transactionManager.isPrimary() || !isRenewing.compareAndSet(false, true)) {
             return;
         }
-        long startNanos = System.nanoTime();
-        long nanosPerPercent = transactionManager.getEvictionTimeout().toNanos() / 100;
+        LeaseClock.Timestamp start = clock.readTimestamp();
         catalog.refresh(Runnable::run).whenComplete((_, failure) -> {
             if (failure == null) {
-                loginExpiryNanos = startNanos + nanosPerPercent * LOGIN_PERCENT_OF_TIMEOUT;
-                statementExpiryNanos = startNanos + nanosPerPercent * STATEMENT_PERCENT_OF_TIMEOUT;
+                barrierStart = start;
             }
             isRenewing.set(false);
         });

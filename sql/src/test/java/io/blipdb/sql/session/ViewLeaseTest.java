@@ -2,11 +2,14 @@ package io.blipdb.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
+import io.blipdb.replication.LeaseClock;
 import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,6 +20,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ViewLeaseTest {
     private final BlockingQueue<CompletableFuture<Void>> barriers = new LinkedBlockingQueue<>();
+    private volatile Duration monotonicOffset = Duration.ZERO;
+    private volatile Duration wallOffset = Duration.ZERO;
 
     @Test
     void leaseStartsWithACompletedBarrier() throws InterruptedException {
@@ -50,16 +55,31 @@ class ViewLeaseTest {
     void leaseCoversStatementsForHalfOfTheEvictionTimeout() throws InterruptedException {
         try (ViewLease lease = startLease(Duration.ofHours(1))) {
             CompletableFuture<Void> barrier = barriers.take();
-            long nowNanos = System.nanoTime();
-            assertThat(lease.coversStatement(nowNanos)).isFalse();
+            assertThat(lease.coversStatement()).isFalse();
 
             barrier.complete(null);
+            monotonicOffset = Duration.ofMinutes(29);
 
-            while (!lease.coversStatement(nowNanos + Duration.ofMinutes(29).toNanos())) {
+            while (!lease.coversStatement()) {
                 Thread.sleep(1);
             }
-            assertThat(lease.coversStatement(nowNanos + Duration.ofMinutes(30).toNanos()))
-                    .isFalse();
+            monotonicOffset = Duration.ofMinutes(30);
+            assertThat(lease.coversStatement()).isFalse();
+        }
+    }
+
+    @Test
+    void leaseEndsInAPauseThatTheMonotonicClockMisses() throws InterruptedException {
+        try (ViewLease lease = startLease(Duration.ofHours(1))) {
+            barriers.take().complete(null);
+            while (!lease.isValid()) {
+                Thread.sleep(1);
+            }
+
+            wallOffset = Duration.ofHours(1);
+
+            assertThat(lease.coversStatement()).isFalse();
+            assertThat(lease.isValid()).isFalse();
         }
     }
 
@@ -81,7 +101,14 @@ class ViewLeaseTest {
                     case "begin" -> transaction;
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        var lease = new ViewLease(manager, new LocalCatalog(manager, null, null));
+        var monotonicClock = new Ticker() {
+            @Override
+            public long read() {
+                return System.nanoTime() + monotonicOffset.toNanos();
+            }
+        };
+        var clock = new LeaseClock(monotonicClock, () -> Instant.now().plus(wallOffset));
+        var lease = new ViewLease(manager, new LocalCatalog(manager, null, null), clock);
         lease.startRenewals();
         return lease;
     }

@@ -147,7 +147,7 @@ class CurrentPrivilegesTest {
         execute(other, "SELECT * FROM d.t");
     }
 
-    /** A simulated node trusts its lease for as long as it is primary, like one whose clock has missed a pause. */
+    /** The write precedes the eviction, so its lease was valid. */
     @ParameterizedTest
     @CsvSource({"REVOKE seller FROM clerk, 1213", "CREATE USER other, 0"})
     void writeOfAnEvictedNodeCommitsOnlyWithItsPrivileges(String change, int expectedError) {

@@ -21,6 +21,7 @@ import io.blipdb.testkit.simulation.environment.Gate;
 import io.blipdb.testkit.simulation.environment.Scheduler;
 import io.blipdb.testkit.simulation.environment.SimulatedThread;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -156,6 +157,7 @@ public final class NodeProcess {
                 createThread(device, WAKE_UP_NANOS),
                 task -> worker.execute(() -> workerGate.runWhenOpen(task)),
                 ticker,
+                () -> Instant.EPOCH.plusNanos(ticker.read()),
                 scheduler.getRandom().nextLong(),
                 node::reportUnexpectedFailure);
         ReplicaOptions options = new ReplicaOptions(
