@@ -27,6 +27,4 @@ a view's `CAST('a' AS CHAR)`. On MariaDB, the keys of `ROLLUP` were grouped in `
 **Cost.** The replica declares such a column 6 to 16 times as long, and copies each value twice more. A cluster that receives the logged definition cannot write through the view (1235).
 In MariaDB's form, it also rejects an `ORDER BY` that repeats the cast under `DISTINCT` or `GROUP BY`.
 
-**Open.** On MariaDB, [literals that would sort differently](logged-view-rejects-filter-on-mariadb.md) keep an explicit collation (`sorted_literal_of_mariadb_view_overrides_collation`). They are coercible in the cluster,
-and no form behaves like that. A coercible one gets 1267 with the literals of a default session. An implicit one gets 1267 with a column of `utf8mb4_general_ci`, which would stop replication at a view that joins them.
-Without a clause, as in release 0.4.0, `ORDER BY` on the column is wrong.
+On MariaDB, [the clauses of literals](sorted-literal-of-mariadb-view-overrides-collation.md) had the same effect.

@@ -13,4 +13,4 @@ may call such a function. Its variables and casts keep the cluster's. In a view'
 
 **Test.** `textResultOfAFunctionIsFilteredOnAMariaDbReplica` in `ReplicationKnownIssuesTest`, and "text results of logged functions" and the view `sold_total` in `DefinitionTransferTest`.
 
-**Open.** Outside a view's comparisons, the results and those programs' literals compare in `utf8mb4_general_ci`, as in release 0.4.0 (`function_result_has_general_collation_on_mariadb`).
+**Open.** Outside a view's comparisons, the results and those programs' literals compare in `utf8mb4_general_ci`, as in release 0.4.0 (`function_result_has_general_collation_on_mariadb`). [No return type is exact](../collations-on-mariadb-replicas.md).

@@ -1,9 +1,10 @@
 package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Equivalence;
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.blipdb.replication.TransactionManager;
@@ -16,13 +17,10 @@ import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.parser.QueryRewriter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
-import io.blipdb.sql.parser.tree.LiteralKind;
-import io.blipdb.sql.parser.tree.OrderItem;
-import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
-import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.TypeFamily;
+import io.blipdb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -31,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,15 +37,11 @@ import org.jspecify.annotations.Nullable;
  * stores a cast with its character set alone, and MariaDB gets a view of the default collation under {@code utf8mb4_general_ci}.
  *
  * <p>An explicit collation overrides all others. So a clause is added only if planning shows that it changes no collation here.
- * Otherwise the operand yields to a stronger one, as it does on the replica. {@link ImplicitSelectItems} keeps the clause of a cast
+ * Otherwise the operand yields to a stronger one, as it does on the replica. {@link ImplicitSelectItems} keeps a clause
  * from reaching an outer query.
  */
 final class LoggedViewQuery {
     private static final int MAX_PLANNING_COUNT = 256;
-
-    /** Their results consist of their text arguments. Others, such as DATE_FORMAT, can have the collation of the reading session. */
-    private static final ImmutableSet<String> COPYING_FUNCTIONS =
-            ImmutableSet.of("COALESCE", "CONCAT", "CONCAT_WS", "ELT", "IF", "IFNULL", "LOWER", "NULLIF", "UPPER");
 
     private final View view;
     private final Catalog catalog;
@@ -64,6 +57,10 @@ final class LoggedViewQuery {
     private final Map<Equivalence.Wrapper<Object>, List<ExpressionNode>> candidateGroups = new LinkedHashMap<>();
 
     private IdentityHashMap<ExpressionNode, Collation> explicitCollations = new IdentityHashMap<>();
+
+    /** The expressions with {@link #explicitCollations}. */
+    private ViewExpressions accepted;
+
     private int planningCount;
 
     private LoggedViewQuery(View view, Catalog catalog, TransactionManager manager) {
@@ -73,6 +70,7 @@ final class LoggedViewQuery {
         dialect = Dialect.fromVariables(catalog.getGlobalVariables());
         rewriter = new QueryRewriter(view.queryText());
         original = planQuery(explicitCollations);
+        accepted = original;
     }
 
     /** Returns {@code view} as the binary log of {@code catalog} defines it. */
@@ -94,15 +92,22 @@ final class LoggedViewQuery {
         streamGroupingKeys().flatMap(LoggedViewQuery::streamDescendants).forEach(sharedNodes::add);
         original.getNodes().stream().filter(node -> !original.isBound(node)).forEach(sharedNodes::add);
         if (dialect == Dialect.MARIADB) {
-            original.getNodes().forEach(this::addComparison);
-            addSortedLiterals();
+            original.getNodes().stream()
+                    .filter(node -> !inheritsComparedCollation(node))
+                    .forEach(this::addComparison);
+            new ConflictingLiterals(original).streamLiterals().forEach(literal -> addCandidate(literal, literal));
         }
-        original.getNodes().stream().filter(this::isCastLosingCollation).forEach(cast -> addCandidate(cast, cast));
+        Set<ExpressionNode> jsonArguments = findJsonArguments();
+        original.getNodes().stream()
+                .filter(node -> isCastLosingCollation(node) && !jsonArguments.contains(node))
+                .forEach(cast -> addCandidate(cast, cast));
         acceptGroups(List.copyOf(candidateGroups.values()));
         explicitCollations.forEach((operand, collation) -> rewriter.addCollation(
                 operand,
                 // A function such as HEX has the character set of the session that reads the view.
-                operand instanceof ExpressionNode.Cast || isStringLiteral(operand) ? null : collation.getCharacterSet(),
+                operand instanceof ExpressionNode.Cast || ViewExpressions.isStringLiteral(operand)
+                        ? null
+                        : collation.getCharacterSet(),
                 dialect.getCollationName(collation)));
         new ImplicitSelectItems(rewriter, dialect, this::findImplicitCollation).convertItems();
         if (dialect == Dialect.MARIADB) {
@@ -110,21 +115,36 @@ final class LoggedViewQuery {
             // value for NULL.
             original.getItemKeys()
                     .forEach(key -> rewriter.replaceKeyOfEditedItem(key.key(), key.item(), key.itemIndex() + 1));
+            new SortKeyCollations(view, rewriter, original).addCollations();
         }
         return rewriter.buildText();
     }
 
-    /** Returns the collation of the select {@code item} if it is implicit and can come from a cast that loses it, or else null. */
+    /** Returns the collation of the select {@code item} if it can come from a cast that loses it or a literal's clause, or else null. */
     private @Nullable Collation findImplicitCollation(ExpressionNode item) {
         Expression expression = original.findExpression(item);
-        return expression != null
-                        && expression.type().family() == TypeFamily.STRING
-                        && expression.coercibility() == Coercibility.IMPLICIT
-                        && streamDescendants(item)
-                                .filter(this::isCastLosingCollation)
-                                .anyMatch(cast -> original.findCollation(cast) == original.findCollation(item))
-                ? expression.type().collation()
-                : null;
+        if (expression == null || expression.type().family() != TypeFamily.STRING) {
+            return null;
+        }
+        boolean needsConversion = expression.coercibility() == Coercibility.IMPLICIT
+                ? streamDescendants(item)
+                        .filter(this::isCastLosingCollation)
+                        .anyMatch(cast -> original.findCollation(cast) == original.findCollation(item))
+                : !(item instanceof ExpressionNode.ColumnReference)
+                        && original.hasDefaultCollation(item)
+                        && !accepted.isCoercibleText(item);
+        return needsConversion ? expression.type().collation() : null;
+    }
+
+    /** MariaDB's JSON is text, which would inherit the clause of an argument. A document does not depend on that. */
+    private Set<ExpressionNode> findJsonArguments() {
+        return original.getNodes().stream()
+                .filter(node -> dialect == Dialect.MARIADB
+                        && node instanceof ExpressionNode.FunctionCall
+                        && original.listExpressions(List.of(node)).stream()
+                                .anyMatch(call -> call.type().kind() == TypeKind.JSON))
+                .flatMap(node -> ExpressionNodes.getChildren(node).stream())
+                .collect(toCollection(Sets::newIdentityHashSet));
     }
 
     private Stream<ExpressionNode> streamGroupingKeys() {
@@ -143,14 +163,21 @@ final class LoggedViewQuery {
                 && !dialect.keepsCastCollation(cast.type().collation());
     }
 
+    /** The result of a function such as GREATEST would be explicit with an operand. That of NULLIF depends only on the first. */
+    private boolean inheritsComparedCollation(ExpressionNode node) {
+        return node instanceof ExpressionNode.FunctionCall call
+                && !call.name().equals("NULLIF")
+                && original.isCoercibleText(node);
+    }
+
     /** One explicit operand decides a comparison that involves no column. */
     private void addComparison(ExpressionNode node) {
         for (List<ExpressionNode> operands : ViewExpressions.listComparedOperands(node)) {
             if (original.resolveCollation(operands) == Collation.DEFAULT
-                    && operands.stream().filter(this::isCoercibleText).count() > 1
-                    && original.listExpressions(operands).stream().allMatch(LoggedViewQuery::isCoercible)) {
+                    && operands.stream().filter(original::isCoercibleText).count() > 1
+                    && original.listExpressions(operands).stream().allMatch(ViewExpressions::isCoercible)) {
                 operands.stream()
-                        .filter(operand -> hasDefaultCollation(operand) && rewriter.canAddCollation(operand))
+                        .filter(operand -> original.hasDefaultCollation(operand) && rewriter.canAddCollation(operand))
                         .max(Comparator.comparingInt(operand -> rankOperand(node, operand)))
                         .ifPresent(operand -> addCandidate(node, operand));
             }
@@ -164,47 +191,12 @@ final class LoggedViewQuery {
             // queries.
             return 2;
         }
+        if (comparison instanceof ExpressionNode.FunctionCall call
+                && call.name().equals("NULLIF")) {
+            return call.arguments().lastIndexOf(operand);
+        }
         // A literal needs no conversion. MariaDB compares the rows of an IN list separately.
-        return isStringLiteral(operand) && !(comparison instanceof ExpressionNode.InList) ? 1 : 0;
-    }
-
-    /** The literals that make up results and keys need a clause only if the replica would sort or group them differently. */
-    private void addSortedLiterals() {
-        List<ExpressionNode> literals =
-                streamResultsAndKeys().flatMap(this::streamResultLiterals).toList();
-        List<String> values = literals.stream()
-                .map(LoggedViewQuery::getText)
-                .sorted(Collation.DEFAULT::compare)
-                .toList();
-        Collation substitute = dialect.substituteCollation(Collation.DEFAULT);
-        if (IntStream.range(1, values.size())
-                .anyMatch(index -> Integer.signum(Collation.DEFAULT.compare(values.get(index - 1), values.get(index)))
-                        != Integer.signum(substitute.compare(values.get(index - 1), values.get(index))))) {
-            literals.forEach(literal -> addCandidate(literal, literal));
-        }
-    }
-
-    private Stream<ExpressionNode> streamResultsAndKeys() {
-        return Stream.of(
-                        rewriter.streamNodes(SelectItem.SingleColumn.class).map(SelectItem.SingleColumn::expression),
-                        streamGroupingKeys(),
-                        rewriter.streamNodes(Query.class)
-                                .flatMap(query -> query.orderBy().stream())
-                                .map(OrderItem::expression),
-                        original.getNodes().stream()
-                                .filter(ExpressionNodes::combinesRows)
-                                .flatMap(node -> ExpressionNodes.getChildren(node).stream()))
-                .flatMap(nodes -> nodes);
-    }
-
-    private Stream<ExpressionNode> streamResultLiterals(ExpressionNode node) {
-        if (!hasDefaultCollation(node)
-                || (node instanceof ExpressionNode.FunctionCall call && !COPYING_FUNCTIONS.contains(call.name()))) {
-            return Stream.empty();
-        }
-        return isStringLiteral(node)
-                ? Stream.of(node)
-                : ExpressionNodes.getChildren(node).stream().flatMap(this::streamResultLiterals);
+        return ViewExpressions.isStringLiteral(operand) && !(comparison instanceof ExpressionNode.InList) ? 1 : 0;
     }
 
     private void addCandidate(ExpressionNode owner, ExpressionNode operand) {
@@ -235,9 +227,11 @@ final class LoggedViewQuery {
                 .flatMap(List::stream)
                 .forEach(operand -> trial.put(operand, requireNonNull(original.findCollation(operand))));
         try {
-            if (!planQuery(trial).hasCollationsOf(original)) {
+            ViewExpressions planned = planQuery(trial);
+            if (!planned.hasCollationsOf(original)) {
                 return false;
             }
+            accepted = planned;
         } catch (SqlException error) {
             // The operand meets another explicit collation, or a character set that cannot be converted.
             if (error.isTransient()) {
@@ -251,27 +245,5 @@ final class LoggedViewQuery {
 
     private ViewExpressions planQuery(IdentityHashMap<ExpressionNode, Collation> collations) {
         return ViewExpressions.planQuery(rewriter, view, catalog, manager, collations);
-    }
-
-    /** Returns whether {@code node} is coercible text of the default collation. */
-    private boolean hasDefaultCollation(ExpressionNode node) {
-        return isCoercibleText(node) && original.findCollation(node) == Collation.DEFAULT;
-    }
-
-    private boolean isCoercibleText(ExpressionNode node) {
-        Expression expression = original.findExpression(node);
-        return expression != null && expression.type().family() == TypeFamily.STRING && isCoercible(expression);
-    }
-
-    private static boolean isCoercible(Expression expression) {
-        return expression.coercibility().compareTo(Coercibility.LITERAL) >= 0;
-    }
-
-    private static boolean isStringLiteral(ExpressionNode node) {
-        return node instanceof ExpressionNode.Literal literal && literal.kind() == LiteralKind.STRING;
-    }
-
-    private static String getText(ExpressionNode literal) {
-        return String.valueOf(((ExpressionNode.Literal) literal).value());
     }
 }

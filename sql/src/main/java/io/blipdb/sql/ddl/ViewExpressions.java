@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.View;
+import io.blipdb.sql.expression.Coercibility;
 import io.blipdb.sql.expression.Coercions;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.expression.operator.Casts;
@@ -12,12 +13,15 @@ import io.blipdb.sql.metadata.ViewDescriber;
 import io.blipdb.sql.parser.QueryRewriter;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
+import io.blipdb.sql.parser.tree.LiteralKind;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.planner.query.GroupingKeyListener;
+import io.blipdb.sql.planner.query.SortKeyListener;
 import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.CommonTypes;
+import io.blipdb.sql.type.TypeFamily;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -30,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The bound expressions of a view's query, from one planning in which chosen nodes have an explicit collation. */
-final class ViewExpressions extends ViewDescriber implements GroupingKeyListener {
+final class ViewExpressions extends ViewDescriber implements GroupingKeyListener, SortKeyListener {
     /** A grouping key that denotes the select item with the zero-based {@code itemIndex}. */
     record ItemKey(ExpressionNode key, ExpressionNode item, int itemIndex) {}
 
@@ -59,6 +63,7 @@ final class ViewExpressions extends ViewDescriber implements GroupingKeyListener
     private final Set<ExpressionNode> visitedNodes = Sets.newIdentityHashSet();
     private final List<ExpressionNode> nodes = new ArrayList<>();
     private final List<ItemKey> itemKeys = new ArrayList<>();
+    private final IdentityHashMap<ExpressionNode, ExpressionNode> itemsBySortKey = new IdentityHashMap<>();
 
     private ViewExpressions(
             QueryRewriter rewriter,
@@ -108,6 +113,16 @@ final class ViewExpressions extends ViewDescriber implements GroupingKeyListener
         return itemKeys;
     }
 
+    @Override
+    public void recordSortKey(ExpressionNode key, ExpressionNode item) {
+        itemsBySortKey.put(key, item);
+    }
+
+    /** Returns the select item that the sort {@code key} denotes, or else {@code key}. */
+    ExpressionNode resolveSortKey(ExpressionNode key) {
+        return itemsBySortKey.getOrDefault(key, key);
+    }
+
     private void addNode(ExpressionNode node) {
         if (visitedNodes.add(node)) {
             nodes.add(node);
@@ -133,6 +148,24 @@ final class ViewExpressions extends ViewDescriber implements GroupingKeyListener
         return expression == null ? null : CommonTypes.findCollation(expression.type());
     }
 
+    /** Returns whether {@code node} is coercible text of the default collation. */
+    boolean hasDefaultCollation(ExpressionNode node) {
+        return isCoercibleText(node) && findCollation(node) == Collation.DEFAULT;
+    }
+
+    boolean isCoercibleText(ExpressionNode node) {
+        Expression expression = findExpression(node);
+        return expression != null && expression.type().family() == TypeFamily.STRING && isCoercible(expression);
+    }
+
+    static boolean isCoercible(Expression expression) {
+        return expression.coercibility().compareTo(Coercibility.LITERAL) >= 0;
+    }
+
+    static boolean isStringLiteral(ExpressionNode node) {
+        return node instanceof ExpressionNode.Literal literal && literal.kind() == LiteralKind.STRING;
+    }
+
     List<Expression> listExpressions(List<ExpressionNode> operands) {
         return operands.stream()
                 .map(this::findExpression)
@@ -145,8 +178,13 @@ final class ViewExpressions extends ViewDescriber implements GroupingKeyListener
         return original.nodes.stream().allMatch(node -> findCollation(node) == original.findCollation(node))
                 && Stream.concat(
                                 original.nodes.stream().flatMap(node -> listComparedOperands(node).stream()),
-                                rewriter.streamNodes(Query.class).flatMap(query -> toColumns(listRows(query)).stream()))
+                                streamResultColumns())
                         .allMatch(operands -> resolveCollation(operands) == original.resolveCollation(operands));
+    }
+
+    /** Returns the select items that make up each column of each query, one for each operand of its set operations. */
+    Stream<List<ExpressionNode>> streamResultColumns() {
+        return rewriter.streamNodes(Query.class).flatMap(query -> toColumns(listRows(query)).stream());
     }
 
     /** Returns false for a node that the planner has replaced by an equal one. */

@@ -36,7 +36,7 @@ final class ExpressionParser {
         return parseLogical(tokens, LogicalOperator.OR);
     }
 
-    /** Parses the expression of a result column or a grouping key, whose text a {@link QueryRewriter} can then replace. */
+    /** Parses the expression of a result column, a grouping key or a sort key, whose text a {@link QueryRewriter} can then replace. */
     static ExpressionNode parseTrackedExpression(TokenCursor tokens) {
         int start = tokens.peek().start();
         return tokens.recordExpression(parseExpression(tokens), start);

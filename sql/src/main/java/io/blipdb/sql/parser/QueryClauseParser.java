@@ -24,7 +24,8 @@ final class QueryClauseParser {
             return List.of();
         }
         tokens.expect("BY");
-        return tokens.parseList(_ -> new OrderItem(ExpressionParser.parseExpression(tokens), parseDescending(tokens)));
+        return tokens.parseList(_ -> tokens.parseTracked(
+                _ -> new OrderItem(ExpressionParser.parseTrackedExpression(tokens), parseDescending(tokens))));
     }
 
     static boolean parseDescending(TokenCursor tokens) {

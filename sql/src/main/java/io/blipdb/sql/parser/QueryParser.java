@@ -6,6 +6,7 @@ import io.blipdb.sql.parser.tree.AssignmentTarget;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.Limit;
 import io.blipdb.sql.parser.tree.LockingClause;
+import io.blipdb.sql.parser.tree.ObjectReferences;
 import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
@@ -79,6 +80,10 @@ final class QueryParser {
 
     private static CommonTable parseCommonTable(TokenCursor tokens) {
         String name = NameParser.parseIdentifier(tokens);
+        ObjectReferences references = tokens.findReferences();
+        if (references != null) {
+            references.getCommonTableNames().add(name);
+        }
         List<String> columnNames = NameParser.parseOptionalIdentifierList(tokens);
         tokens.expect("AS");
         return new CommonTable(name, columnNames, parseSubquery(tokens));

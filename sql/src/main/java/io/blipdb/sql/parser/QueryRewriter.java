@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNode.ColumnReference;
+import io.blipdb.sql.parser.tree.OrderItem;
 import io.blipdb.sql.parser.tree.Query;
 import io.blipdb.sql.parser.tree.QueryBody;
 import io.blipdb.sql.parser.tree.SelectItem;
@@ -164,6 +166,44 @@ public final class QueryRewriter {
             replacements.keySet().removeIf(range -> isWithin(range, keyRange));
             replaceRange(keyRange, " " + position + " ");
         }
+    }
+
+    /** Returns whether {@code node} is a select item's expression or a key in the text. */
+    public boolean containsExpression(ExpressionNode node) {
+        return expressionRanges.containsKey(node);
+    }
+
+    /** Returns the keys of all ORDER BY clauses. Each precedes those that contain it, and those after it in the text. */
+    public List<ExpressionNode> listSortKeys() {
+        return streamNodes(OrderItem.class)
+                .sorted(Comparator.comparingInt(item -> getRange(item).end()))
+                .map(OrderItem::expression)
+                .toList();
+    }
+
+    /**
+     * Replaces the sort {@code key} with the edited text of {@code value}, in {@code characterSet} and the collation {@code
+     * collationName}. {@code value} is the key, a select item, or a generated reference to a column of a set operation.
+     */
+    public void replaceSortKey(
+            ExpressionNode key, ExpressionNode value, CharacterSet characterSet, String collationName) {
+        TokenCursor.TextRange keyRange = requireNonNull(expressionRanges.get(key));
+        if (replacements.keySet().stream().anyMatch(range -> isWithin(keyRange, range) && !range.equals(keyRange))) {
+            // The key is part of a grouping key that became a position.
+            return;
+        }
+        TokenCursor.TextRange valueRange = expressionRanges.get(value);
+        String valueText =
+                valueRange == null ? SqlText.quoteIdentifier(((ColumnReference) value).name()) : buildText(valueRange);
+        replacements.keySet().removeIf(range -> isEditOf(range, keyRange));
+        replaceRange(
+                keyRange,
+                " CONVERT(%s USING %s) COLLATE %s ".formatted(valueText, characterSet.getName(), collationName));
+    }
+
+    /** An insertion at the end offset of {@code range}, such as an alias, follows it. */
+    private static boolean isEditOf(TokenCursor.TextRange edit, TokenCursor.TextRange range) {
+        return isWithin(edit, range) && edit.start() < range.end();
     }
 
     private static boolean isWithin(TokenCursor.TextRange inner, TokenCursor.TextRange outer) {
@@ -358,11 +398,23 @@ public final class QueryRewriter {
     }
 
     public String buildText() {
-        StringBuilder result = new StringBuilder(text);
-        replacements.forEach((range, replacement) -> {
+        return applyEdits(new TokenCursor.TextRange(0, text.length()), replacements);
+    }
+
+    private String buildText(TokenCursor.TextRange range) {
+        return applyEdits(range, Maps.filterKeys(replacements, edit -> isEditOf(edit, range)));
+    }
+
+    /** {@code edits} lie within {@code range}, in descending order. */
+    private String applyEdits(TokenCursor.TextRange range, Map<TokenCursor.TextRange, String> edits) {
+        StringBuilder result = new StringBuilder(text.substring(range.start(), range.end()));
+        edits.forEach((edit, replacement) -> {
             // Adjacent backticks would be an escaped one.
-            boolean needsSeparator = replacement.endsWith("`") && text.startsWith("`", range.end());
-            result.replace(range.start(), range.end(), needsSeparator ? replacement + " " : replacement);
+            boolean needsSeparator = replacement.endsWith("`") && text.startsWith("`", edit.end());
+            result.replace(
+                    edit.start() - range.start(),
+                    edit.end() - range.start(),
+                    needsSeparator ? replacement + " " : replacement);
         });
         return result.toString();
     }

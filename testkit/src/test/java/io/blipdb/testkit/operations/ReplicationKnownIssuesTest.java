@@ -245,7 +245,6 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "sorted_literal_of_mariadb_view_overrides_collation", message = "the replica's rows")
     void sortedLiteralOfAViewYieldsToABinaryOperandOnAMariaDbReplica() throws Exception {
         assertReplicaApplies(Product.MARIADB, """
                 SET NAMES utf8mb4;
@@ -267,13 +266,33 @@ class ReplicationKnownIssuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT shop.get_label() = 'vip '", "CALL shop.compare_literals()"})
+    @ValueSource(
+            strings = {
+                "SELECT shop.get_label() = 'vip '",
+                "CALL shop.compare_literals()",
+                "SELECT MIN(state) FROM shop.sale"
+            })
     @ExpectedFailure(issue = "function_result_has_general_collation_on_mariadb", message = "the replica's rows")
     void functionAndItsCallerKeepTheDefaultCollationOnAMariaDbReplica(String query) throws Exception {
         assertReplicaApplies(Product.MARIADB, """
                 SET NAMES utf8mb4;
                 CREATE FUNCTION get_label() RETURNS VARCHAR(9) DETERMINISTIC SQL SECURITY INVOKER RETURN 'vip';
+                CREATE SQL SECURITY INVOKER VIEW sale AS SELECT 'in_use' AS state UNION ALL SELECT 'inactive';
                 CREATE PROCEDURE compare_literals() SQL SECURITY INVOKER SELECT get_label(), 'a ' = 'a'""", query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CALL shop.count_sales()", "SELECT id FROM shop.symbol JOIN shop.seat USING (id, name)"})
+    @ExpectedFailure(issue = "logged_definition_mixes_collations_on_mariadb", message = "Illegal mix of collations")
+    void loggedDefinitionCombinesWithOtherTextOnAMariaDbReplica(String query) {
+        assertThatCode(() -> assertReplicaApplies(Product.MARIADB, """
+                SET NAMES utf8mb4;
+                CREATE TABLE seat (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci);
+                CREATE SQL SECURITY INVOKER VIEW symbol AS SELECT id, IF(id = 1, 'a', 'a ') AS name FROM seat;
+                CREATE TABLE sale (state VARCHAR(9));
+                CREATE PROCEDURE count_sales() SQL SECURITY INVOKER SELECT COUNT(*) FROM sale WHERE state = 'sold';
+                DROP TABLE sale;
+                CREATE SQL SECURITY INVOKER VIEW sale AS SELECT IF(id = 1, 'free', 'sold') AS state FROM seat""", query)).doesNotThrowAnyException();
     }
 
     @Test

@@ -10,6 +10,7 @@ public final class ObjectReferences {
     private final Set<TableName> writtenTables = new LinkedHashSet<>();
     private final Set<TableName> insertedTables = new LinkedHashSet<>();
     private final Set<TableName> queriedTables = new LinkedHashSet<>();
+    private final Set<String> commonTableNames = new LinkedHashSet<>();
     private final Set<TableName> functions = new LinkedHashSet<>();
     private final Set<TableName> procedures = new LinkedHashSet<>();
     private final Set<String> variables = new LinkedHashSet<>();
@@ -34,6 +35,11 @@ public final class ObjectReferences {
     /** Returns the tables in the FROM clause of a SELECT. */
     public Set<TableName> getQueriedTables() {
         return queriedTables;
+    }
+
+    /** Returns the names that WITH clauses define. */
+    public Set<String> getCommonTableNames() {
+        return commonTableNames;
     }
 
     /** Returns the names of stored and built-in functions. */

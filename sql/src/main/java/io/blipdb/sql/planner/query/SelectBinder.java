@@ -145,6 +145,9 @@ final class SelectBinder {
             int number = keys.size() + 1;
             groups.setExpressionNumber(number);
             int index = items.findItem(item.expression());
+            if (index >= 0 && scope.getState().getContext() instanceof SortKeyListener listener) {
+                listener.recordSortKey(item.expression(), items.getNodes().get(index));
+            }
             Expression expression = index >= 0
                     ? items.getOutputs().get(index).requireValue(OutputColumn.Stage.BEFORE_SORT)
                     : Coercions.materialize(scope.bindExpression(item.expression()));
