@@ -353,5 +353,5 @@ So **a "lock cycle" after an answered insert was not reproduced**. With both fix
 
 **The long waits of calls.** The copy was the wrong guess. While one was pending, 24 calls took 3 lock requests, as without it. Behind the table lock of its last step they took 5 to 77, and 23 or 24 of them were chained again afterwards.
 Starvation reproduces the symptom: with all nodes running for 50 µs in every 25 ms, 30 calls took 27 lock requests and 2.7 s. With the chain's limit of 20 ms raised to 2 s they took 3 requests and 1.6 s.
-That limit bounds the wait of other transactions, and would have to follow the round time; this is the open `starved_node_does_not_chain_calls`. That it caused the recorded waits is an inference from the load of that run.
+That limit bounds the wait of other transactions, and would have to follow the round time; see [`starved_node_does_not_chain_calls`](bugs/starved-node-does-not-chain-calls.md). That it caused the recorded waits is an inference from the load of that run.
 The first 24 calls on new tables took 16 to 20 requests even without starvation, which fits the seven waits on the cold cluster.

@@ -78,7 +78,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 In the tests of the speed changes, on overloaded machines:
 
 - A routed `LOCK TABLES` waited 77 s while later ones passed. A waiter that moves probably loses its position in the queue.
-- Autocommit updates of two rows beside transactions took 3.5 to 5 s under blips of at most 1 s. They may starve by yielding. Release 0.4.0 was not compared.
 - A node did not start once on a volume that the test had filled again after the ballast was freed. Its log was not kept.
 
 ## Only read in the code, and not tried

@@ -10,3 +10,6 @@ That is false for one that has passed a waiting table lock.
 **Fix.** A request at the head is always searched. 40,000 rounds then pass, also with yielding statements.
 
 **Tests.** `requestAtTheHeadOfAQueueLeavesNoCycleAfterItsLastLockEnds` in `LockModelTest`.
+
+The later rank for upgrades with further rows was left out of that rule. 400,000 random rounds found three such cycles, each behind an upgrade that releases all its locks, and none once it was included.
+`upgradeThatReleasesAllItsLocksLeavesNoCycle` has one.

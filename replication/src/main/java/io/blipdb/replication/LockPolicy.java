@@ -43,7 +43,10 @@ public record LockPolicy(
          * {@link #ACCESSES}. A cycle without an open transaction is a CONFLICT instead.
          */
         YIELDING_KEYS,
-        /** As the execution has locked them, so that it deadlocks only where InnoDB would. It takes no deltas, which are reserved first. */
+        /**
+         * As the execution has locked them, so that it deadlocks only where InnoDB would. It takes no deltas, which are reserved first.
+         * An AUTOCOMMIT statement that holds no lock yet waits for them together, and is then in no deadlock.
+         */
         ACCESSES
     }
 

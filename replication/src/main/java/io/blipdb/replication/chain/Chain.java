@@ -1,5 +1,6 @@
 package io.blipdb.replication.chain;
 
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
 import io.blipdb.replication.lock.Lock;
@@ -39,9 +40,16 @@ final class Chain {
     /** Whether it has started on the values of the preceding chain, before its grant. */
     boolean startsEarly;
 
+    LockPolicy.Order successorOrder = LockPolicy.Order.YIELDING_KEYS;
+
+    /** Whether a writeset of it has committed, so that it has lasted for a round. */
+    volatile boolean hasCommitted;
+
     long startNanos;
-    long activationNanos;
     int activationCount;
+
+    /** Since the latest activation. */
+    int activeTickCount;
 
     Chain(List<Lock> locks, LockOwner owner) {
         this.locks = locks;
@@ -57,6 +65,16 @@ final class Chain {
         waitersByExecutor
                 .computeIfAbsent(member.waiter.executor(), _ -> new ArrayDeque<>())
                 .add(member);
+    }
+
+    /** {@code successor} has no waiters. The current group stays closed, or its executor's later calls would pass the other groups. */
+    void moveWaitersTo(Chain successor) {
+        successor.currentGroup = currentGroup;
+        successor.waitersByExecutor.putAll(waitersByExecutor);
+        currentGroup.forEach(member -> member.chain = successor);
+        waitersByExecutor.values().forEach(group -> group.forEach(member -> member.chain = successor));
+        currentGroup = new ArrayDeque<>();
+        waitersByExecutor.clear();
     }
 
     boolean hasWaiters() {

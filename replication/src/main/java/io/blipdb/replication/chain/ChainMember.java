@@ -112,6 +112,8 @@ public final class ChainMember {
         hasFailed = !isCommitted;
         if (hasFailed || !keepsLocks) {
             chains.endChain(getChain(), isCommitted);
+        } else {
+            getChain().hasCommitted = true;
         }
     }
 

@@ -6,6 +6,8 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
+import io.blipdb.group.VersionRange;
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
@@ -38,8 +40,8 @@ public final class StatementChains {
 
     private static final long MAX_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** The other members go on without one that is active for this long. */
-    private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** The other members go on without one that is active for this many ticks: 100 ms, not counting the time in which the node gets no processor. */
+    private static final int MEMBER_TIMEOUT_TICK_COUNT = 10;
 
     /** A failure spreads along early starts, so a node that has seen one awaits its grants for this long. */
     private static final long EARLY_START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -89,8 +91,9 @@ public final class StatementChains {
         boolean hasPredecessor;
         try (var effects = new Effects()) {
             synchronized (this) {
-                hasPredecessor = openChains.containsKey(locks);
-                addWaiter(locks, member, effects);
+                Chain chain = openChains.get(locks);
+                hasPredecessor = chain != null;
+                (chain != null ? chain : openChain(locks, LockPolicy.Order.YIELDING_KEYS, effects)).addWaiter(member);
             }
         }
         if (hasPredecessor) {
@@ -153,7 +156,7 @@ public final class StatementChains {
                     }
                     if (chain.activeMember == null
                             ? !chain.hasWaiters()
-                            : nowNanos - chain.activationNanos > MEMBER_TIMEOUT_NANOS) {
+                            : ++chain.activeTickCount > MEMBER_TIMEOUT_TICK_COUNT) {
                         endChain(chain, effects);
                     }
                 }
@@ -202,15 +205,12 @@ public final class StatementChains {
         }
     }
 
-    private void addWaiter(List<Lock> locks, ChainMember member, Effects effects) {
-        Chain chain = openChains.get(locks);
-        if (chain == null) {
-            chain = new Chain(locks, new LockOwner(transactionIds.getAsLong(), Runnable::run));
-            chain.owner.setSingleStatement(true, true);
-            openChains.put(locks, chain);
-            effects.startedChains.add(chain);
-        }
-        chain.addWaiter(member);
+    private Chain openChain(List<Lock> locks, LockPolicy.Order order, Effects effects) {
+        var chain = new Chain(locks, new LockOwner(transactionIds.getAsLong(), Runnable::run));
+        chain.owner.setSingleStatement(true, order);
+        openChains.put(locks, chain);
+        effects.startedChains.add(chain);
+        return chain;
     }
 
     private void requestLocks(Chain chain) {
@@ -221,8 +221,8 @@ public final class StatementChains {
     }
 
     /**
-     * After a refusal, each statement requests its locks by itself, and so gets its own error. After a deadlock only the first
-     * does, which suffices against starvation, and the others start the next chain.
+     * After a refusal, each statement requests its locks by itself, and so gets its own error. After a deadlock they start the next
+     * chain, which waits for its locks together. Before version 6 it cannot, so the first statement leaves, which prevents its starvation.
      */
     private void handleAnswer(Chain chain, @Nullable Throwable failure) {
         try (var effects = new Effects()) {
@@ -234,8 +234,9 @@ public final class StatementChains {
                     activateNextMember(chain, effects);
                 } else if (failure instanceof TransactionException refusal
                         && (refusal.getReason() == Reason.DEADLOCK || refusal.getReason() == Reason.CONFLICT)) {
-                    ChainMember first = chain.pollWaiter();
-                    if (first != null) {
+                    if (group.getStatus().clusterVersion() >= VersionRange.VERSION_6) {
+                        chain.successorOrder = LockPolicy.Order.ACCESSES;
+                    } else if (chain.pollWaiter() instanceof ChainMember first) {
                         effects.completions.addCompletion(first.waiter, null);
                     }
                     endChain(chain, effects);
@@ -255,16 +256,18 @@ public final class StatementChains {
             endChain(chain, effects);
             return;
         }
-        chain.activationNanos = ticker.read();
+        chain.activeTickCount = 0;
         if (chain.activationCount++ == 0) {
-            chain.startNanos = chain.activationNanos;
+            chain.startNanos = ticker.read();
         }
         next.isActivated = true;
         effects.completions.addCompletion(next.waiter, null);
     }
 
+    /** A chain lasts for at least one commit round, since passing the locks on takes as long. */
     private boolean isExhausted(Chain chain) {
-        return chain.activationCount >= MAX_MEMBER_COUNT || ticker.read() - chain.startNanos > MAX_DURATION_NANOS;
+        return chain.activationCount >= MAX_MEMBER_COUNT
+                || (chain.hasCommitted && ticker.read() - chain.startNanos > MAX_DURATION_NANOS);
     }
 
     private boolean isOpen(Chain chain) {
@@ -273,8 +276,8 @@ public final class StatementChains {
 
     /** The remaining waiters start the next chain. */
     private void closeChain(Chain chain, Effects effects) {
-        if (openChains.remove(chain.locks, chain)) {
-            chain.removeWaiters(_ -> true).forEach(member -> addWaiter(chain.locks, member, effects));
+        if (openChains.remove(chain.locks, chain) && chain.hasWaiters()) {
+            chain.moveWaitersTo(openChain(chain.locks, chain.successorOrder, effects));
         }
     }
 

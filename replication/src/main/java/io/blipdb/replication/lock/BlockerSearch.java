@@ -87,8 +87,8 @@ final class BlockerSearch {
     }
 
     private boolean tryAddPredecessors(LockTree tree, LockSearch search, QueuedRequest position) {
-        if (tree.entry.getRequest().awaitedLocks.size() > 1) {
-            // Each of these also waits for other tables.
+        if (tree.entry.awaitsSeveralLocks()) {
+            // Each of these also waits for other tables or rows.
             return search.filterEntries(entry -> !tryAddHolder(entry.holder)).findAny(tree) == null;
         }
         for (IndexedLock match = search.findGreatest(tree, null);

@@ -80,6 +80,10 @@ final class IndexedLock {
         return (category & HAS_LOCKS) != 0;
     }
 
+    boolean awaitsSeveralLocks() {
+        return (category & AWAITS_SEVERAL_LOCKS) != 0;
+    }
+
     /** A request for a reservation stays in queue order. */
     boolean isOrderedByEscrow() {
         return lock.escrow() != null && (request == null || lock.awaitsEscrow());

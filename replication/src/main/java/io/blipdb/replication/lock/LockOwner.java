@@ -1,5 +1,6 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.replication.LockPolicy;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.snapshot.Waiter;
 import java.util.ArrayList;
@@ -94,12 +95,16 @@ public final class LockOwner {
         identity = identity.withStream(channelId, streamId);
     }
 
-    /** Tells whether the transaction ends with its current statement, and then whether it yields in a deadlock. Its first lock command fixes that. */
-    public void setSingleStatement(boolean isSingleStatement, boolean isYielding) {
+    /** Tells whether the transaction ends with its current statement, and then in which {@code order} it locks. Its first lock command fixes that. */
+    public void setSingleStatement(boolean isSingleStatement, LockPolicy.Order order) {
         if (!hasSentCommand && !identity.isMovable()) {
             OwnerIdentity chosen = !isSingleStatement
                     ? OwnerIdentity.NONE
-                    : isYielding ? OwnerIdentity.YIELDING_STATEMENT : OwnerIdentity.SINGLE_STATEMENT;
+                    : switch (order) {
+                        case KEYS -> OwnerIdentity.SINGLE_STATEMENT;
+                        case YIELDING_KEYS -> OwnerIdentity.YIELDING_STATEMENT;
+                        case ACCESSES -> OwnerIdentity.REPEATED_STATEMENT;
+                    };
             identity = identity.hasStream() ? chosen.withStream(identity.channelId(), identity.streamId()) : chosen;
         }
     }

@@ -86,7 +86,7 @@ record LockRules(HolderRegistry holders, GrantedLocks granted, WaitQueues queues
      * same holders, unless it has passed them. The upgrades at the head of a queue pass each other's locks, and so may wait only for running transactions.
      */
     boolean mayCloseCycle(QueuedRequest request) {
-        return (request.holder.hasLocks() || request.rank == QueuedRequest.HEAD_RANK)
+        return (request.holder.hasLocks() || request.rank <= QueuedRequest.HEAD_RANK)
                 && (!request.isUpgrade
                         || !queues.followsOnlyUpgrades(request)
                         || granted.mayHaveWaitingHolder(request));

@@ -28,6 +28,9 @@ final class LockScheduler {
      */
     private static final int MAX_SINGLE_CYCLE_COUNT = 8;
 
+    /** Each check of a waiting request visits all locks that it awaits. */
+    private static final int MAX_ROW_GROUP_SIZE = 256;
+
     private final LockRules rules;
     private final GrantedLocks granted;
     private final WaitQueues queues;
@@ -82,6 +85,10 @@ final class LockScheduler {
             cancelWait(holder);
         }
         long id = holder.transactionId;
+        if (holder.queuedRequest != null && holder.queuedRequest.awaitsRowGroup()) {
+            // A lock could put it in a cycle. Certification protects the implicit lock that this request would publish.
+            return new LockEvent.Answered(id, request.requestId(), true);
+        }
         int grantedCount = 0;
         boolean lacksCapacity = false;
         // A waiter that passed a scan could close a cycle that nobody looks for.
@@ -192,7 +199,7 @@ final class LockScheduler {
     private void acquireEach(LockHolder holder, List<Lock> locks, List<Lock> releasedLocks, @Nullable Lock updateLock) {
         var cycles = new CycleDetector(rules);
         for (int index = 0, endIndex; index < locks.size(); index = endIndex) {
-            endIndex = findEndOfGroup(locks, index);
+            endIndex = findEndOfGroup(holder, locks, index);
             if (endIndex == index + 1 && tryAcquireLock(holder, locks.get(index))) {
                 continue;
             }
@@ -237,15 +244,31 @@ final class LockScheduler {
                 : QueuedRequest.HEAD_RANK;
     }
 
-    /** Returns the end of the {@code locks} from {@code startIndex} that are granted together. */
-    private static int findEndOfGroup(List<Lock> locks, int startIndex) {
+    /**
+     * Returns the end of the {@code locks} from {@code startIndex} that are granted together: table locks, or the first row locks of a
+     * repeated statement. That holds nothing meanwhile, so it is no victim, and the holders for which it waits pass it.
+     */
+    private int findEndOfGroup(LockHolder holder, List<Lock> locks, int startIndex) {
+        boolean groupsRows = holder.identity.isRepeated()
+                && !holder.hasLocks()
+                && rules.version().isAtLeast(VersionRange.VERSION_6)
+                && isPlainRowLock(locks.get(startIndex));
         int endIndex = startIndex + 1;
-        while (locks.get(startIndex).isTableLock()
-                && endIndex < locks.size()
-                && locks.get(endIndex).isTableLock()) {
+        while (endIndex < locks.size()
+                && (groupsRows
+                        ? endIndex - startIndex < MAX_ROW_GROUP_SIZE && isPlainRowLock(locks.get(endIndex))
+                        : locks.get(startIndex).isTableLock()
+                                && locks.get(endIndex).isTableLock())) {
             endIndex++;
         }
         return endIndex;
+    }
+
+    private static boolean isPlainRowLock(Lock lock) {
+        return !lock.isTableLock()
+                && !lock.flag().endsAtGrant()
+                && lock.flag() != LockFlag.PREEMPTIBLE
+                && lock.escrow() == null;
     }
 
     private boolean tryAcquireLock(LockHolder holder, Lock lock) {

@@ -17,6 +17,9 @@ record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
     /** Of a single statement that is the victim of any deadlock. */
     static final OwnerIdentity YIELDING_STATEMENT = new OwnerIdentity(0, 2);
 
+    /** Of a single statement that has lost a deadlock. From version 6 on, it waits for its row locks together. */
+    static final OwnerIdentity REPEATED_STATEMENT = new OwnerIdentity(0, 3);
+
     OwnerIdentity(long ownerId, int attempt) {
         this(ownerId, attempt, 0, 0);
     }
@@ -35,6 +38,10 @@ record OwnerIdentity(long ownerId, int attempt, long channelId, int streamId) {
 
     boolean isYielding() {
         return ownerId == YIELDING_STATEMENT.ownerId && attempt == YIELDING_STATEMENT.attempt;
+    }
+
+    boolean isRepeated() {
+        return ownerId == REPEATED_STATEMENT.ownerId && attempt == REPEATED_STATEMENT.attempt;
     }
 
     boolean isMovable() {

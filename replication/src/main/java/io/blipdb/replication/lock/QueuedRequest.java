@@ -20,7 +20,7 @@ final class QueuedRequest {
 
     final LockHolder holder;
 
-    /** One lock, or consecutive table locks. Those are granted together, so their requester holds none while it waits. */
+    /** One lock, consecutive table locks, or the row locks of a repeated statement. Those are granted together, so their requester holds none while it waits. */
     final List<Lock> awaitedLocks;
 
     /** The locks that follow {@link #awaitedLocks}. Until it waits, they are a view of the whole command. */
@@ -124,6 +124,10 @@ final class QueuedRequest {
     /** Returns whether it only restores a preempted update lock. Its transaction does not wait for that. */
     boolean isPreempted() {
         return rank == HEAD_RANK && awaitedLocks.getFirst().flag() == LockFlag.PREEMPTIBLE;
+    }
+
+    boolean awaitsRowGroup() {
+        return awaitedLocks.size() > 1 && !awaitedLocks.getFirst().isTableLock();
     }
 
     boolean conflictsWith(Lock lock) {

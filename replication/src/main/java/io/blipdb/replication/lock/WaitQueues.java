@@ -95,15 +95,17 @@ final class WaitQueues {
     /**
      * Returns the lowest rank at which {@code memberId} may queue for {@code lock}. With arrival order alone, the backlog of a
      * node that returns from a blip would stop the other nodes. Only a request for a single key passes others, and only those
-     * for the same key that hold no lock: passing a holder could close a cycle that nobody looks for.
+     * for that key alone that hold no lock: passing any other could close a cycle that nobody looks for.
      */
     long chooseRank(int memberId, Lock lock) {
         Predicate<IndexedLock> isRelevant = sample -> !sample.isKeyLock() || lock.flag() != LockFlag.INTENTION;
         QueuedRequest lastOfMember = index.findLast(
                 LockSearch.ofOverlaps(lock).filterCategories(isRelevant).requireMember(memberId));
         QueuedRequest lastImpassable = index.findLast(LockSearch.ofOverlaps(lock)
-                .filterCategories(isRelevant.and(
-                        sample -> lock.end() != null || !sample.isKeyLock() || sample.hasGrantedLocks())));
+                .filterCategories(isRelevant.and(sample -> lock.end() != null
+                        || !sample.isKeyLock()
+                        || sample.hasGrantedLocks()
+                        || sample.awaitsSeveralLocks())));
         QueuedRequest first = lock.end() == null
                 ? index.findFirst(LockSearch.ofOverlaps(lock).filterCategories(IndexedLock::isKeyLock))
                 : null;

@@ -143,6 +143,6 @@ final class TransactionSettings implements LockOwnership, LockPlanner.HeldLocks 
     }
 
     private void applyPolicy(LockOwner owner) {
-        owner.setSingleStatement(policy.kind().isSingleStatement(), policy.order() == LockPolicy.Order.YIELDING_KEYS);
+        owner.setSingleStatement(policy.kind().isSingleStatement(), policy.order());
     }
 }

@@ -3,6 +3,7 @@ package io.blipdb.replication.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,43 @@ class LockModelTest {
 
         assertThat(listWaiterIds()).containsExactly(3L);
         assertThat(events).noneMatch(LockEvent.Deadlocked.class::isInstance);
+    }
+
+    /** Transactions 1 and 2 deadlock each other, and 4 is on another node than the statement, so it would have the next turn. */
+    @Test
+    void repeatedStatementIsNoVictimAndPrecedesLaterRequestsForEachRow() {
+        Lock first = createKeyLock(SEATS, 1);
+        Lock second = createKeyLock(SEATS, 2);
+        acquireLocks(1, first);
+        acquireLocks(2, second);
+        acquireLocks(6, first);
+        applyCommand(
+                table, new LockCommand.Acquire(3, 1, OwnerIdentity.REPEATED_STATEMENT, false, List.of(first, second)));
+        acquireLocks(4, second);
+        acquireLocks(1, second);
+        acquireLocks(2, first);
+
+        LongStream.of(2, 1).forEach(id -> applyCommand(table, new LockCommand.Release(id, 0)));
+        assertThat(listWaiterIds()).containsExactly(3L, 4L);
+        applyCommand(table, new LockCommand.Release(6, 0));
+
+        assertThat(listWaiterIds()).containsExactly(4L);
+        assertThat(events)
+                .filteredOn(LockEvent.Deadlocked.class::isInstance)
+                .extracting(LockEvent::transactionId)
+                .containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {VersionRange.VERSION_6 - 1, VersionRange.VERSION_6})
+    void repeatedStatementHoldsARowDuringItsWaitOnlyBeforeVersion6(int clusterVersion) {
+        table.getRules().version().setClusterVersion(clusterVersion);
+        List<Lock> rows = List.of(createKeyLock(SEATS, 1), createKeyLock(SEATS, 2));
+        acquireLocks(1, rows.getLast());
+
+        applyCommand(table, new LockCommand.Acquire(2, 1, OwnerIdentity.REPEATED_STATEMENT, false, rows));
+
+        assertThat(table.getRules().isHeld(2, rows.getFirst())).isEqualTo(clusterVersion < VersionRange.VERSION_6);
     }
 
     @Test
@@ -94,6 +133,20 @@ class LockModelTest {
     }
 
     @Test
+    void upgradeThatReleasesAllItsLocksLeavesNoCycle() {
+        List<Lock> heldLocks =
+                List.of(createKeyLock(SEATS, 0), createKeyLock(SEATS, 2).withMode(RowLockMode.INCREMENT));
+        acquireLocks(1, heldLocks.toArray(Lock[]::new));
+        acquireLocks(2, heldLocks.getLast(), Lock.ofTable(SEATS, RowLockMode.SHARED));
+
+        applyCommand(
+                table,
+                new LockCommand.Acquire(1, 2, OwnerIdentity.NONE, false, List.of(createKeyLock(SEATS, 2)), heldLocks));
+
+        assertThat(canAllHoldersEnd(table)).isTrue();
+    }
+
+    @Test
     void captureIsNotAffectedByLaterCommands() {
         acquireLocks(1, createKeyLock(SEATS, 1), createKeyLock(SEATS, 2));
         acquireLocks(2, createKeyLock(SEATS, 2));
@@ -111,8 +164,8 @@ class LockModelTest {
 
     /** The second table has other buckets, gets its commands through the log's format, and restarts before each. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void randomCommandsHaveOneResultOnAllNodesAndLeaveNoWaiterWithoutACause(boolean hasYieldingStatements) {
+    @ValueSource(ints = {0, 1, 2})
+    void randomCommandsHaveOneResultOnAllNodesAndLeaveNoWaiterWithoutACause(int statementKindCount) {
         var random = new Random(1);
         for (int round = 0; round < ROUND_COUNT; round++) {
             List<LockEvent> expectedEvents = new ArrayList<>();
@@ -120,7 +173,7 @@ class LockModelTest {
             var original = new LockTable(2, (_, event) -> expectedEvents.add(event));
             var restarted = new LockTable(2, (_, _) -> {});
             for (int step = 1; step <= 40; step++) {
-                LockCommand command = createRandomCommand(random, step, original, hasYieldingStatements);
+                LockCommand command = createRandomCommand(random, step, original, statementKindCount);
                 byte[] state = LockTableFormat.captureTable(restarted).get();
                 restarted = new LockTable(64, (_, event) -> restartedEvents.add(event));
                 LockTableFormat.restoreTable(restarted, state);
@@ -192,7 +245,7 @@ class LockModelTest {
     }
 
     private static LockCommand createRandomCommand(
-            Random random, long requestId, LockTable table, boolean hasYieldingStatements) {
+            Random random, long requestId, LockTable table, int statementKindCount) {
         long id = random.nextInt(8);
         List<Lock> locks = Stream.generate(() -> createRandomLock(random, id))
                 .limit(1 + random.nextInt(3))
@@ -202,8 +255,9 @@ class LockModelTest {
                 ? List.of()
                 : holder.getLocks().stream().filter(_ -> random.nextInt(8) == 0).toList();
         // Transactions 6 and 7 are later attempts of 0 and 1.
-        OwnerIdentity identity = hasYieldingStatements && id % 6 >= 2
-                ? OwnerIdentity.YIELDING_STATEMENT
+        OwnerIdentity identity = statementKindCount > 0 && id % 6 >= 2
+                ? List.of(OwnerIdentity.YIELDING_STATEMENT, OwnerIdentity.REPEATED_STATEMENT)
+                        .get((int) id % statementKindCount)
                 : new OwnerIdentity(id % 6 + 1, (int) id / 6);
         return switch (random.nextInt(14)) {
             case 12 -> new LockCommand.TakeOver(id, requestId, identity);

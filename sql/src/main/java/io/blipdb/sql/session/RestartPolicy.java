@@ -98,13 +98,13 @@ final class RestartPolicy {
 
     /**
      * In key order, calls cannot deadlock each other, but can deadlock a transaction that locks in the order of their statements.
-     * The call then yields, and its retries lock in that order, or a stream of such transactions would starve it.
+     * The call then yields. After a deadlock any statement waits for its locks together, or a stream of such transactions would starve it.
      */
-    LockPolicy.Order chooseOrderOfCall() {
+    LockPolicy.Order chooseLockOrder(boolean isCall) {
         if (hasDeadlocked) {
             return LockPolicy.Order.ACCESSES;
         }
-        return hasRetryLeft() ? LockPolicy.Order.YIELDING_KEYS : LockPolicy.Order.KEYS;
+        return isCall && hasRetryLeft() ? LockPolicy.Order.YIELDING_KEYS : LockPolicy.Order.KEYS;
     }
 
     boolean canReplay(Throwable cause) {

@@ -302,7 +302,9 @@ final class StatementPipeline {
                         replay,
                         plan.findChildKeyspaces(),
                         isWholeCall && getRestartPolicy().allowsChaining(),
-                        isWholeCall ? getRestartPolicy().chooseOrderOfCall() : LockPolicy.Order.KEYS));
+                        isWholeCall || (restartPolicy != null && position.ownsTransaction())
+                                ? getRestartPolicy().chooseLockOrder(isWholeCall)
+                                : LockPolicy.Order.KEYS));
     }
 
     private StatementKind chooseStatementKind(Plan plan) {

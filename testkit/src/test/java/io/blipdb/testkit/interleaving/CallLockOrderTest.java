@@ -106,10 +106,15 @@ class CallLockOrderTest {
         assertThat(countDeadlocks()).as("deadlocks").isZero();
     }
 
-    /** A repeated call queues last for its first row, and then closes a cycle with a transaction that has its second. */
-    @Test
-    @ExpectedFailure(issue = "deadlocking_transactions_starve_call", message = "retries")
-    void callLosesAtMostTwoDeadlocksToTransactionsInOppositeOrders() {
+    /** A retry that took its first row would again close a cycle with a transaction that has its second. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CALL d.transfer(2, 1)",
+                "UPDATE d.accounts SET changes = ABS(changes) + 1 WHERE id IN (1, 2)",
+                "UPDATE d.accounts SET changes = ABS(changes) + 1 WHERE id <= 2"
+            })
+    void statementLosesAtMostTwoDeadlocksToTransactionsInOppositeOrders(String statement) {
         int callCount = 4;
         List<CompletableFuture<Void>> clients = startClients(true, index -> {
             String body = formatChange(Integer.toString(1 + index % 2)) + formatChange(Integer.toString(2 - index % 2));
@@ -117,7 +122,7 @@ class CallLockOrderTest {
         });
         cluster.runUntil(() -> false, Duration.ofMillis(50));
 
-        cluster.executeScript(administrator, "CALL d.transfer(2, 1); ".repeat(callCount) + "DO 0");
+        cluster.executeScript(administrator, (statement + "; ").repeat(callCount) + "DO 0");
 
         clients.forEach(cluster::awaitResult);
         Response retries = cluster.executeStatement(

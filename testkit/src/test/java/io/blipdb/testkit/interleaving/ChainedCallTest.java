@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,10 +202,10 @@ class ChainedCallTest {
         assertUnitsAreSoldInOrder(2 * BUYER_COUNT);
     }
 
-    /** All nodes run for 50 µs in every 25 ms, which exceeds the time within which a chain starts calls. */
-    @Test
-    @ExpectedFailure(issue = "starved_node_does_not_chain_calls", message = "lock requests")
-    void callsOfAStarvedNodeShareALockRequest() {
+    /** All nodes run for 50 µs after each pause, which exceeds the duration of a chain with short rounds. */
+    @ParameterizedTest
+    @ValueSource(ints = {25, 60, 120})
+    void callsOfAStarvedNodeShareALockRequest(int pauseMillis) {
         openSale("id = 1", "DO 0");
         long requestCount = sumCounter("cluster_lock_requests");
         List<CompletableFuture<Response>> calls = startCalls(buyers);
@@ -215,7 +214,7 @@ class ChainedCallTest {
             List<Runnable> resumes = IntStream.range(0, SqlCluster.MEMBER_COUNT)
                     .mapToObj(cluster::pauseNode)
                     .toList();
-            cluster.runUntil(() -> false, Duration.ofMillis(25));
+            cluster.runUntil(() -> false, Duration.ofMillis(pauseMillis));
             resumes.forEach(Runnable::run);
             cluster.runUntil(() -> false, Duration.ofNanos(50_000));
         }
