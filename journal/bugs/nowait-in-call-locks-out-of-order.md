@@ -1,9 +1,14 @@
-# A read that does not wait locks before the earlier statements of its call
+# A read that does not wait locked before the earlier statements of its call
 
-Open, as `nowait_in_call_locks_out_of_order`. Found by an independent test; release 0.4.0 has such deadlocks under load too.
+Found by an independent test (`nowait_in_call_locks_out_of_order`). A procedure updated row 1, and then read row 2 with `NOWAIT` or `SKIP LOCKED`. While it waited for row 1 it held row 2,
+so a transaction with the same order got 1213. If all clients had that `NOWAIT`, 301 of 452 transactions and calls got 3572 in release 0.4.0.
 
-A procedure updates row 1, and then reads row 2 with `NOWAIT` or `SKIP LOCKED`. While it waits for row 1 it already holds row 2, so a transaction that locks both in that order deadlocks with it.
-`OpenTransactionCallTest.readThatDoesNotWaitLocksAfterTheEarlierStatements` is the expected failure.
+**Cause.** Such a read requests its lock during the segment, and the other locks are requested at its end.
 
-The likely cause is that such a read requests its lock during the segment, whereas the locks of the earlier statements are requested at its end. Ending a segment that has locked before such a read
-(`CallSegment.needsNewSnapshot`) should order them, at the cost of a round, and of a real transaction for a procedure with its own `BEGIN`. That has not been tried or measured.
+**Fix.** In an open transaction, a segment that has locked ends before a statement with such a read, also in a function or trigger. A call that contains its transaction would become a real
+transaction that way, and could get 1213, so it acquires the earlier locks in between (`EarlierLocks`). An implicit lock would not do: two nodes would both pass row 1, and meet at row 2. The load then had no error in 788.
+
+**Test.** `OpenTransactionCallTest`.
+
+**Cost.** One round for each such read that follows a new lock, during which that lock is held. Each round restarts the segment, so only its first 128 statements do that.
+The statements within one function or trigger still count as one.

@@ -86,6 +86,12 @@ public interface StatementControl {
     void confirmExecution();
 
     /**
+     * Precedes a NOWAIT or SKIP LOCKED read of an AUTOCOMMIT statement. It acquires the locks that the execution has needed so far,
+     * and restarts it if that takes a request.
+     */
+    void acquireEarlierLocks();
+
+    /**
      * Follows such a wait. It restarts a statement that has taken its own snapshot, if that lacks a commit which this node has
      * applied.
      */

@@ -289,6 +289,14 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public void acquireEarlierLocks() {
+        // Otherwise the read fails the attempt; see checkCertifiable.
+        if (!needsCommitAsProof()) {
+            EarlierLocks.acquireLocks(getData());
+        }
+    }
+
+    @Override
     public void preferLatestSnapshot() {
         StatementRestarts restarts = getData().getStatementLocks().getRestarts();
         if (restarts.isAllowed() && !restarts.hasEarlierSnapshot() && !snapshot.isPinned() && !snapshot.isLatest()) {

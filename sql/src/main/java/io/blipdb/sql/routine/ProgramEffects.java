@@ -34,6 +34,7 @@ public final class ProgramEffects {
     private boolean usesTables;
     private boolean writesData;
     private boolean hasLockingRead;
+    private boolean hasImmediateRead;
     private boolean hasSkippingRead;
     private boolean generatesIds;
     private boolean hasHandler;
@@ -78,6 +79,10 @@ public final class ProgramEffects {
         return hasLockingRead;
     }
 
+    public boolean hasImmediateRead() {
+        return hasImmediateRead;
+    }
+
     /** Returns whether a program may insert into a table with an AUTO_INCREMENT column. */
     public boolean generatesIds() {
         return generatesIds;
@@ -112,6 +117,7 @@ public final class ProgramEffects {
         writesData |= !references.getWrittenTables().isEmpty();
         hasLockingRead |= references.hasLockingRead();
         hasSkippingRead |= references.hasSkippingRead();
+        hasImmediateRead |= references.hasImmediateRead();
         for (TableName table : references.getTables()) {
             addTable(
                     names.resolveTable(table),

@@ -322,6 +322,16 @@ final class CallSegment {
             if (usesData && needsNewSnapshot(plan)) {
                 return suspend(Continuation.SEGMENT);
             }
+            if (usesData && hasLocked && plan != null && plan.hasImmediateRead()) {
+                // Such a read locks during the execution, and so would precede the locks of the earlier statements.
+                if (isInOpenTransaction) {
+                    return suspend(Continuation.SEGMENT);
+                }
+                if (dataStatementCount < MAX_DATA_STATEMENT_COUNT) {
+                    // Each request restarts the segment, which would take quadratic time in a long loop.
+                    root.getTransaction().getStatementControl().acquireEarlierLocks();
+                }
+            }
             // MySQL refuses such a write before it starts a transaction.
             boolean isRefusedWrite = plan != null
                     && plan.needsWriteAccess()

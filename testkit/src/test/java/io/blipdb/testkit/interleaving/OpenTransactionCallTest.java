@@ -2,13 +2,14 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A CALL within a client's transaction locks what its statements would, in their order. */
@@ -55,17 +56,27 @@ class OpenTransactionCallTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
-    @ExpectedFailure(issue = "nowait_in_call_locks_out_of_order", message = "lock of the later statement")
-    void readThatDoesNotWaitLocksAfterTheEarlierStatements(String option) {
-        cluster.executeStatement(other, """
-                CREATE PROCEDURE sell_and_read() BEGIN
-                  UPDATE seat SET buyer = 1 WHERE id = 1;
-                  SELECT name INTO @name FROM event WHERE id = 1 FOR UPDATE %s;
-                END""".formatted(option));
+    @CsvSource({
+        "NOWAIT, BEGIN, read_event",
+        "SKIP LOCKED, BEGIN, read_event",
+        "NOWAIT, SET autocommit = 0, read_by_function",
+        "NOWAIT, DO 0, read_in_transaction",
+        "SKIP LOCKED, DO 0, read_in_transaction",
+        "NOWAIT, SET transaction_isolation = 'READ-COMMITTED', read_in_transaction",
+        "SKIP LOCKED, DO 0, read_by_function"
+    })
+    void readThatDoesNotWaitLocksAfterTheEarlierStatements(String option, String start, String procedure) {
+        String update = "UPDATE seat SET buyer = 1 WHERE id = 1; ";
+        String read = "SELECT name INTO @name FROM event WHERE id = 1 FOR UPDATE " + option + "; ";
+        Stream.of(
+                        "PROCEDURE read_event() BEGIN " + update + read,
+                        "PROCEDURE read_in_transaction() BEGIN START TRANSACTION; CALL read_event(); COMMIT; ",
+                        "FUNCTION lock_event() RETURNS INT READS SQL DATA BEGIN " + read + "RETURN 0; ",
+                        "PROCEDURE read_by_function() BEGIN " + update + "DO lock_event(); ")
+                .forEach(definition -> cluster.executeStatement(other, "CREATE " + definition + "END"));
         cluster.executeScript(other, "BEGIN; " + LOCK_SEAT);
-        cluster.executeScript(caller, "BEGIN");
-        CompletableFuture<Response> call = cluster.startStatement(caller, "CALL sell_and_read()");
+        cluster.executeScript(caller, start);
+        CompletableFuture<Response> call = cluster.startStatement(caller, "CALL " + procedure + "()");
 
         assertThat(cluster.tryStatement(other, LOCK_EVENT))
                 .as("error from the lock of the later statement")
@@ -73,6 +84,23 @@ class OpenTransactionCallTest {
 
         cluster.executeStatement(other, "COMMIT");
         assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+        assertThat(cluster.executeStatement(caller, "SELECT @name").listKeys()).containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id = 1", "id < 3"})
+    void lockedRowFailsNowaitBeforeTheWaitOfALaterStatement(String condition) {
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE lock_twice() BEGIN
+                  START TRANSACTION;
+                  SELECT COUNT(*) INTO @count FROM event WHERE %s FOR UPDATE NOWAIT;
+                  CALL sell();
+                  SELECT name INTO @name FROM event WHERE id = 2 FOR UPDATE NOWAIT;
+                  COMMIT;
+                END""".formatted(condition));
+        cluster.executeScript(other, "BEGIN; " + LOCK_SEAT + "; " + LOCK_EVENT);
+
+        assertThat(cluster.tryStatement(caller, "CALL lock_twice()")).isEqualTo(3572);
     }
 
     @Test

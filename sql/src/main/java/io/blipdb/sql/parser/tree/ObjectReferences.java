@@ -17,6 +17,7 @@ public final class ObjectReferences {
     private final Set<String> assignedVariables = new LinkedHashSet<>();
     private boolean hasLockingRead;
     private boolean hasSkippingRead;
+    private boolean hasImmediateRead;
 
     /** Returns every name in the position of a table, which can also be an alias. */
     public Set<TableName> getTables() {
@@ -69,6 +70,11 @@ public final class ObjectReferences {
         return hasSkippingRead;
     }
 
+    /** Returns whether a read has NOWAIT or SKIP LOCKED. */
+    public boolean hasImmediateRead() {
+        return hasImmediateRead;
+    }
+
     public void recordQuery(List<TableReference> from) {
         queriedTables.addAll(listNames(from));
     }
@@ -88,5 +94,6 @@ public final class ObjectReferences {
     public void recordLockingRead(LockingClause clause) {
         hasLockingRead = true;
         hasSkippingRead |= clause.waitOption() == LockingClause.WaitOption.SKIP_LOCKED;
+        hasImmediateRead |= clause.waitOption() != LockingClause.WaitOption.WAIT;
     }
 }

@@ -15,6 +15,7 @@ import io.blipdb.sql.executor.write.table.WriterPlanningContext;
 import io.blipdb.sql.expression.BindingContext;
 import io.blipdb.sql.expression.Expression;
 import io.blipdb.sql.function.FunctionRegistry;
+import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.ProgramKind;
 import io.blipdb.sql.parser.tree.SelectItem;
 import io.blipdb.sql.parser.tree.TableName;
@@ -105,7 +106,7 @@ public interface PlanningContext extends BindingContext, WriterPlanningContext {
     default void recordDescriptorRead(byte[] descriptorKey) {}
 
     /** Reports that the statement has a locking clause. */
-    default void recordLockingRead(boolean skipsLockedRows) {}
+    default void recordLockingRead(LockingClause.WaitOption waitOption) {}
 
     /** Reports the {@code columns} to which {@code wildcard} expands. */
     default void recordWildcard(SelectItem.AllColumns wildcard, List<TableColumn> columns, List<SourceTable> tables) {}

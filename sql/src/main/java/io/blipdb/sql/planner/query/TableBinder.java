@@ -176,7 +176,7 @@ final class TableBinder {
         context.recordDescriptorRead(table.getDescriptorKey());
         StoredRelation relation = new StoredRelation(state, table, IndexHints.findUsableIndexes(table, hints));
         if (locking != null && !table.isTemporary()) {
-            context.recordLockingRead(locking.waitOption() == LockingClause.WaitOption.SKIP_LOCKED);
+            context.recordLockingRead(locking.waitOption());
             relation.setLocking(
                     locking.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                     LockWaitPolicy.valueOf(locking.waitOption().name()),

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param kind like {@code commitsFirst}, a copy from {@code executable}, on which each call would be megamorphic
  * @param derivedTypes the types of the placeholders, if the statement was planned without their values
  * @param descriptorKeys the catalog keys of the tables and views that the statement reads
+ * @param hasImmediateRead whether the statement or its programs have a read with NOWAIT or SKIP LOCKED
  * @param needsLatestCommits whether the result depends on the latest version of rows that the statement does not lock, so
  *     that it needs a read barrier at any position of a transaction
  * @param tableUses the replicated tables of the statement, which LOCK TABLES can exclude it from
@@ -49,6 +50,7 @@ public record Plan(
         List<ViewPrivilege> viewPrivileges,
         List<byte[]> descriptorKeys,
         boolean hasLockingRead,
+        boolean hasImmediateRead,
         boolean needsLatestCommits,
         List<TableUse> tableUses,
         boolean strict,
@@ -78,6 +80,7 @@ public record Plan(
                 viewPrivileges,
                 descriptorKeys,
                 hasLockingRead,
+                hasImmediateRead,
                 needsLatestCommits,
                 tableUses,
                 strict,

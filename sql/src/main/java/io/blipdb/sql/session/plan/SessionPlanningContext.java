@@ -16,6 +16,7 @@ import io.blipdb.sql.executor.VirtualTable;
 import io.blipdb.sql.executor.write.table.RowChangeListener;
 import io.blipdb.sql.expression.ParameterDerivation;
 import io.blipdb.sql.metadata.SystemTables;
+import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.Statement;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.parser.tree.VariableScope;
@@ -59,6 +60,7 @@ final class SessionPlanningContext implements PlanningContext {
     private final ProgramUses programUses = new ProgramUses();
 
     private boolean hasLockingRead;
+    private boolean hasImmediateRead;
     private boolean hasSkippingRead;
     private boolean usesOnlyBaseTables = true;
     private boolean dependsOnVariables;
@@ -103,6 +105,10 @@ final class SessionPlanningContext implements PlanningContext {
 
     boolean hasLockingRead() {
         return hasLockingRead || (programEffects != null && programEffects.hasLockingRead());
+    }
+
+    boolean hasImmediateRead() {
+        return hasImmediateRead || (programEffects != null && programEffects.hasImmediateRead());
     }
 
     @Nullable
@@ -220,9 +226,10 @@ final class SessionPlanningContext implements PlanningContext {
     }
 
     @Override
-    public void recordLockingRead(boolean skipsLockedRows) {
+    public void recordLockingRead(LockingClause.WaitOption waitOption) {
         hasLockingRead = true;
-        hasSkippingRead |= skipsLockedRows;
+        hasSkippingRead |= waitOption == LockingClause.WaitOption.SKIP_LOCKED;
+        hasImmediateRead |= waitOption != LockingClause.WaitOption.WAIT;
     }
 
     @Override

@@ -139,6 +139,7 @@ public final class StatementPlanner {
                 context.getViewPrivileges(),
                 context.getDescriptorKeys(),
                 context.hasLockingRead(),
+                context.hasImmediateRead(),
                 context.needsLatestCommits(syntax),
                 context.getTableUses(),
                 settings.sqlMode().isStrict()
