@@ -236,8 +236,8 @@ public final class StatementChains {
                         && (refusal.getReason() == Reason.DEADLOCK || refusal.getReason() == Reason.CONFLICT)) {
                     if (group.getStatus().clusterVersion() >= VersionRange.VERSION_6) {
                         chain.successorOrder = LockPolicy.Order.ACCESSES;
-                    } else if (chain.pollWaiter() instanceof ChainMember first) {
-                        effects.completions.addCompletion(first.waiter, null);
+                    } else if (chain.hasWaiters()) {
+                        effects.completions.addCompletion(requireNonNull(chain.pollWaiter()).waiter, null);
                     }
                     endChain(chain, effects);
                 } else {
