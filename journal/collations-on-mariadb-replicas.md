@@ -41,12 +41,16 @@ or whose minimum or maximum does. Release 0.4.0 merged or chose them wrongly, so
 |---|---|---|---|
 | Release 0.4.0 | 830 | 769 | |
 | Clauses on literals that sort differently | 972 | 994 | 767 with other rows, 444 errors |
-| Clauses on sort keys | 39 | 506 | 161 errors, all from an implicit column beside one of `utf8mb4_general_ci` |
+| Clauses on sort keys | 39 | 504 | 158 errors, all from an implicit column beside one of `utf8mb4_general_ci` |
 
 The queries do not sort a view's column themselves, which the second log got right and the others do not.
 
+A second set put such literals into 29 enclosing expressions: 420 views and 4,446 queries. The three logs gave other rows for 496, 401 and 57 of them, and errors for 73, 179 and 109.
+Against 0.4.0, the last has 42 more errors beside a `utf8mb4_general_ci` column, and one form stays explicit: `DATE_FORMAT` whose format is the `GREATEST` of conflicting literals (4 queries, 2 with other rows).
+
 What failed on the way:
 
+- A clause for every choice between conflicting literals. It made `CONCAT(name, IF(x, '', ' '))` explicit, so a choice whose result does not keep its collation now gets none.
 - Removing the explicit collation again from a result. `JSON_UNQUOTE` returns `utf8mb4_bin`. `JSON_VALUE(JSON_SET('[0]', '$[0]', x), '$[0]')` works, but `DISTINCT` and `UNION` would need an outer query, which loses `ORDER BY`.
 - An implicit column only if the view itself groups it. `DISTINCT` in another view then merged two emoji.
 - Replacing every position after a `UNION` with a name. MariaDB renames the items of a view with a column list, and then sorted by another column. Such positions stay unchanged, and sort in `utf8mb4_general_ci`.

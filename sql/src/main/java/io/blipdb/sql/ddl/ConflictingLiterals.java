@@ -1,11 +1,15 @@
 package io.blipdb.sql.ddl;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.parser.tree.ExpressionNode;
 import io.blipdb.sql.parser.tree.ExpressionNodes;
 import io.blipdb.sql.type.Collation;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +38,16 @@ final class ConflictingLiterals {
     }
 
     Stream<ExpressionNode> streamLiterals() {
+        // The alternatives of an argument matter only if they become coercible text of the result.
+        Set<ExpressionNode> absorbedArguments = expressions.getNodes().stream()
+                .filter(node -> (node instanceof ExpressionNode.FunctionCall || node instanceof ExpressionNode.Case)
+                        && !copiesDefaultText(node))
+                .flatMap(node -> ExpressionNodes.getChildren(node).stream())
+                .filter(ConflictingLiterals::isChoice)
+                .collect(toCollection(Sets::newIdentityHashSet));
         return Stream.concat(
                 expressions.getNodes().stream()
-                        .filter(expressions::hasDefaultCollation)
+                        .filter(node -> expressions.hasDefaultCollation(node) && !absorbedArguments.contains(node))
                         .flatMap(this::findConflict),
                 expressions
                         .streamResultColumns()
@@ -45,10 +56,10 @@ final class ConflictingLiterals {
     }
 
     private Stream<ExpressionNode> findConflict(ExpressionNode node) {
+        if (isChoice(node)) {
+            return findEqualityConflict(streamSources(node));
+        }
         return switch (node) {
-            case ExpressionNode.Case _ -> findEqualityConflict(streamSources(node));
-            case ExpressionNode.FunctionCall call
-            when CHOICE_FUNCTIONS.contains(call.name()) -> findEqualityConflict(streamSources(node));
             case ExpressionNode.FunctionCall call
             when EXTREMUM_FUNCTIONS.contains(call.name()) -> findOrderConflict(call.arguments());
             case ExpressionNode.AggregateCall call
@@ -56,6 +67,11 @@ final class ConflictingLiterals {
             case ExpressionNode.WindowCall call -> findConflict(call.function());
             default -> Stream.empty();
         };
+    }
+
+    private static boolean isChoice(ExpressionNode node) {
+        return node instanceof ExpressionNode.Case
+                || (node instanceof ExpressionNode.FunctionCall call && CHOICE_FUNCTIONS.contains(call.name()));
     }
 
     private static Stream<ExpressionNode> findEqualityConflict(Stream<ExpressionNode> sources) {
@@ -95,14 +111,18 @@ final class ConflictingLiterals {
                         != encodeComparison.applyAsInt(SUBSTITUTE.compare(values.get(index - 1), values.get(index))));
     }
 
+    private boolean copiesDefaultText(ExpressionNode node) {
+        return expressions.hasDefaultCollation(node)
+                && !(node instanceof ExpressionNode.FunctionCall call && !COPYING_FUNCTIONS.contains(call.name()));
+    }
+
     /** Returns the literals and columns of which the coercible text {@code node} consists. */
     private Stream<ExpressionNode> streamSources(ExpressionNode node) {
-        if (!expressions.hasDefaultCollation(node)) {
+        if (!copiesDefaultText(node)) {
             return Stream.empty();
         }
         return switch (node) {
             case ExpressionNode.Literal _, ExpressionNode.ColumnReference _ -> Stream.of(node);
-            case ExpressionNode.FunctionCall call when !COPYING_FUNCTIONS.contains(call.name()) -> Stream.empty();
             case ExpressionNode.Case selection ->
                 Stream.concat(
                                 selection.branches().stream().map(ExpressionNode.When::result),

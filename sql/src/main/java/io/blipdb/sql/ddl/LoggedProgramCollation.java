@@ -44,9 +44,13 @@ final class LoggedProgramCollation {
 
     /** Returns true for an undefined name, unless {@code program} defines it, since a view can be created after its reader. */
     private static boolean canBeView(TableName name, CompiledProgram program, Catalog catalog) {
+        ObjectReferences references = program.getBody().references();
         QualifiedName qualifiedName = qualifyName(name, program.getName().database());
         return catalog.findView(qualifiedName) != null
                 || (catalog.findTable(qualifiedName) == null
+                        // Other names can be aliases.
+                        && (references.getQueriedTables().contains(name)
+                                || references.getWrittenTables().contains(name))
                         && !Database.isSystemName(qualifiedName.database())
                         && !definesTable(program, name));
     }

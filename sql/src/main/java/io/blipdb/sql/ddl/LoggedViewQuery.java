@@ -126,14 +126,17 @@ final class LoggedViewQuery {
         if (expression == null || expression.type().family() != TypeFamily.STRING) {
             return null;
         }
-        boolean needsConversion = expression.coercibility() == Coercibility.IMPLICIT
-                ? streamDescendants(item)
+        boolean hasCastCollation = expression.coercibility() == Coercibility.IMPLICIT
+                && streamDescendants(item)
                         .filter(this::isCastLosingCollation)
-                        .anyMatch(cast -> original.findCollation(cast) == original.findCollation(item))
-                : !(item instanceof ExpressionNode.ColumnReference)
-                        && original.hasDefaultCollation(item)
-                        && !accepted.isCoercibleText(item);
-        return needsConversion ? expression.type().collation() : null;
+                        .anyMatch(cast -> original.findCollation(cast) == original.findCollation(item));
+        boolean hasLiteralClause = dialect == Dialect.MARIADB
+                && !original.isExplicit(item)
+                && accepted.isExplicit(item)
+                && streamDescendants(item)
+                        .anyMatch(
+                                node -> ViewExpressions.isStringLiteral(node) && explicitCollations.containsKey(node));
+        return hasCastCollation || hasLiteralClause ? expression.type().collation() : null;
     }
 
     /** MariaDB's JSON is text, which would inherit the clause of an argument. A document does not depend on that. */
@@ -193,7 +196,7 @@ final class LoggedViewQuery {
         }
         if (comparison instanceof ExpressionNode.FunctionCall call
                 && call.name().equals("NULLIF")) {
-            return call.arguments().lastIndexOf(operand);
+            return Equivalence.identity().equivalent(operand, call.arguments().getLast()) ? 1 : 0;
         }
         // A literal needs no conversion. MariaDB compares the rows of an IN list separately.
         return ViewExpressions.isStringLiteral(operand) && !(comparison instanceof ExpressionNode.InList) ? 1 : 0;

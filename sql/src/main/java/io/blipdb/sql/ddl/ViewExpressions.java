@@ -158,6 +158,11 @@ final class ViewExpressions extends ViewDescriber implements GroupingKeyListener
         return expression != null && expression.type().family() == TypeFamily.STRING && isCoercible(expression);
     }
 
+    boolean isExplicit(ExpressionNode node) {
+        Expression expression = findExpression(node);
+        return expression != null && expression.coercibility() == Coercibility.EXPLICIT;
+    }
+
     static boolean isCoercible(Expression expression) {
         return expression.coercibility().compareTo(Coercibility.LITERAL) >= 0;
     }
