@@ -11,8 +11,7 @@ or from a sequencer if its disk was refilled. The drill's directory is thus refu
 **Cost.** A standby that missed the election is refused until its directory is emptied, even if its log is a prefix. A promotion of a log of version 5 keeps the derived id, because standbys of 0.4.0 may take part.
 A directory from such a drill is therefore still not told apart.
 
-**Open: `interrupted_drill_blocks_promotion`.** Nor is that of a node which stopped between a drill's election and its commit. The others copy its entry, in which they have no vote, so nobody serves until it is emptied.
-By its heartbeats it equals a node of this promotion whose peers have lost their disks.
+The directory of a node that stopped between a drill's election and its commit needed [a further rule](interrupted-drill-blocks-promotion.md).
 
 **Rejected.** The winner takes the id before the commit: if it then crashes, nobody admits it. A hash of all incarnations: the standbys disagree if one loses its disk meanwhile.
 

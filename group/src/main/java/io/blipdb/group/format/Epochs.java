@@ -22,6 +22,11 @@ public final class Epochs {
         return Math.addExact(epoch, PROMOTION_OFFSET);
     }
 
+    /** Returns whether {@code epoch} includes the last promotion offset of {@code promotedEpoch}. */
+    public static boolean followsSamePromotion(long epoch, long promotedEpoch) {
+        return promotedEpoch - epoch < PROMOTION_OFFSET / 2;
+    }
+
     /** Returns a higher epoch with the number and owner of {@code epoch}, chosen by the non-negative {@code randomId}. */
     public static long addRandomOffset(long epoch, long randomId) {
         return Math.addExact(epoch, (1 + randomId % MAX_OFFSET) * NUMBER_LIMIT * Member.ID_LIMIT);

@@ -1,5 +1,10 @@
 package io.blipdb.group.membership;
 
+import io.blipdb.group.VersionRange;
+import io.blipdb.group.format.Voter;
+import io.blipdb.group.format.Epochs;
+import java.util.HashSet;
+import java.util.Set;
 import io.blipdb.group.GroupEvent;
 import io.blipdb.group.format.ClusterIds;
 import io.blipdb.group.format.Frame;
@@ -21,6 +26,9 @@ public final class ClusterIdGuard {
     /** The cluster id that each peer has reported while the local one is unknown. */
     private final Map<Integer, Long> reportedIds = new HashMap<>();
 
+    /** The peers whose last heartbeat has shown the election of another promotion. */
+    private final Set<Integer> otherPromotionPeerIds = new HashSet<>();
+
     public ClusterIdGuard(NodeContext context) {
         this.context = context;
         this.replica = context.replica();
@@ -36,6 +44,9 @@ public final class ClusterIdGuard {
         }
         if (provesFinalId(frame)) {
             replica.assignClusterId(frame.clusterId());
+        }
+        if (isFromOtherPromotion(senderId, frame)) {
+            return false;
         }
         long localId = replica.getClusterId();
         if (frame.clusterId() == localId
@@ -72,6 +83,37 @@ public final class ClusterIdGuard {
                 && frame.message() instanceof Message.Heartbeat heartbeat
                 && (isKnownVoter(heartbeat.echo())
                         || (replica.isRefilled() && heartbeat.status().role().claimsEpoch()));
+    }
+
+    /**
+     * Two promotions of the same standbys share the provisional id. The election that ends a promotion is unanimous, so a log that
+     * holds one without the incarnation which the local promotion has created belongs to another.
+     */
+    private boolean isFromOtherPromotion(int senderId, Frame frame) {
+        if (!replica.hasProvisionalClusterId() || frame.clusterId() != replica.getClusterId()) {
+            return false;
+        }
+        if (frame.message() instanceof Message.Heartbeat heartbeat) {
+            otherPromotionPeerIds.remove(senderId);
+            if (holdsElectionWithoutLocalVote(heartbeat)) {
+                otherPromotionPeerIds.add(senderId);
+                context.events()
+                        .emit(
+                                GroupEvent.Kind.WARNING,
+                                "ignoring %s: its data directory holds the election of a promotion without this member; empty the directory that is from an earlier promotion"
+                                        .formatted(context.peers().getName(senderId)));
+            }
+        }
+        return otherPromotionPeerIds.contains(senderId);
+    }
+
+    private boolean holdsElectionWithoutLocalVote(Message.Heartbeat heartbeat) {
+        boolean hasPromotedIncarnation = !replica.isRefilled() && (replica.getIncarnation() & Voter.COPIED_LOG_BIT) == 0;
+        return hasPromotedIncarnation
+                && replica.getMembership().clusterVersion() >= VersionRange.VERSION_6
+                && Epochs.followsSamePromotion(heartbeat.status().last().epoch(), replica.getPromisedEpoch())
+                && heartbeat.echo().incarnation() == replica.getIncarnation()
+                && !heartbeat.echo().voting();
     }
 
     /** Returns whether the sender has taken part in the election of this promoted cluster, and has yet to learn its id. */

@@ -91,7 +91,13 @@ final class WaitingReasons {
                 .formatted(
                         awaited,
                         nonVoting.isEmpty() ? "" : "; a new, restored or damaged disk has no vote: " + nonVoting,
-                        absent.isEmpty() ? "; see `blipdb node recover`" : "");
+                        absent.isEmpty() ? describeRecovery() : "");
+    }
+
+    private String describeRecovery() {
+        return context.replica().hasProvisionalClusterId()
+                ? "; if this data directory is from an earlier promotion, such as a drill, empty it, and only otherwise see `blipdb node recover`"
+                : "; see `blipdb node recover`";
     }
 
     private String describeEmptyDisk(String absent) {

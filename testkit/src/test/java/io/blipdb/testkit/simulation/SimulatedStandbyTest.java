@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.group.LearnerRole;
 import io.blipdb.group.Member;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import io.blipdb.testkit.simulation.cluster.NodeStorage;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.invariant.TransactionRecord;
@@ -221,7 +220,6 @@ class SimulatedStandbyTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "interrupted_drill_blocks_promotion", message = "the warning that names the directory")
     void directoryOfAnUncommittedPromotionIsRefused() {
         try (var test = new ScriptedCluster(3)) {
             SimulatedNode drillNode = promoteWithInterruptedDrill(test);
@@ -231,6 +229,12 @@ class SimulatedStandbyTest {
                     .filteredOn(node -> !node.equals(drillNode))
                     .allMatch(node -> node.getEvents().stream()
                             .anyMatch(event -> event.message().contains("ignoring promoted" + drillNode.getId())));
+            assertThat(drillNode.getStatus().waitingReason()).contains("such as a drill, empty it");
+            assertThat(test.cluster.getNodes())
+                    .filteredOn(node -> !node.equals(drillNode))
+                    .allSatisfy(node -> assertThat(node.getStatus().waitingReason())
+                            .startsWith("waiting for promoted" + drillNode.getId())
+                            .doesNotContain("recover"));
         }
     }
 
