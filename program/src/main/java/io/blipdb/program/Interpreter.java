@@ -428,17 +428,16 @@ public final class Interpreter<S> {
     private void endHandler() {
         ActiveHandler ended = activeHandlers.getLast();
         Handler handler = ended.handler();
-        restoreUnresolvedError(ended);
         int remainingCount = activeHandlers.size() - 1;
         while (handler.exitsBlock()
                 && remainingCount > 0
                 && activeHandlers.get(remainingCount - 1).handler().isWithinBlockOf(handler)) {
             remainingCount--;
         }
+        List<ActiveHandler> endedHandlers = activeHandlers.subList(remainingCount, activeHandlers.size());
+        endedHandlers.forEach(this::restoreUnresolvedError);
         if (handler.exitsBlock()) {
-            activeHandlers
-                    .subList(remainingCount, activeHandlers.size())
-                    .forEach(active -> abandonCursors(handler.block(), active.raiseIndex()));
+            endedHandlers.forEach(active -> abandonCursors(handler.block(), active.raiseIndex()));
         }
         activeHandlers = activeHandlers.subList(0, remainingCount);
         conditions = conditions.stream()

@@ -208,6 +208,27 @@ class CallRepetitionTest {
     }
 
     /** Leaves {@code caller} in a transaction that has written, and in which take_seat() gets a conflict. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            NOT FOUND  | SELECT 1 INTO @found FROM seat WHERE id = 9
+            SQLWARNING | SIGNAL SQLSTATE '01000'
+            """)
+    void warningThatExitsAContinueHandlerAfterItsRollbackKeepsTheConflict(String condition, String statement) {
+        caller.execute("""
+                CREATE PROCEDURE try_seat() BEGIN
+                  DECLARE EXIT HANDLER FOR %s BEGIN END;
+                  BEGIN
+                    DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; %s; END;
+                    UPDATE seat SET buyer = 1 WHERE id = 1;
+                  END;
+                END""".formatted(condition, statement));
+        prepareConflict("1062 BEGIN END", "CALL try_seat(); CALL add_ticket(1)");
+
+        assertThat(caller.getErrorNumber("CALL p()")).isEqualTo(1213);
+
+        assertThat(caller.query("COMMIT; TABLE ticket")).isEmpty();
+    }
+
     private void prepareConflict(String exitHandler, String body) {
         caller.execute("""
                 CREATE PROCEDURE take_seat() BEGIN DECLARE EXIT HANDLER FOR %s; UPDATE seat SET buyer = 1 WHERE id = 1; SET @done = 1; END;
