@@ -43,7 +43,9 @@ public final class StatementInputs {
         /** The encoded {@link LockedRows} of a statement with SKIP LOCKED. */
         LOCKED_ROWS,
         /** 1 if SLEEP was not interrupted, or else 0. */
-        SLEEP_COMPLETION
+        SLEEP_COMPLETION,
+        /** ROW_COUNT() at the start of a client's statement, which a command such as COM_PING may have cleared. */
+        ROW_COUNT
     }
 
     /**

@@ -142,7 +142,12 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
 
     @Override
     public long getRowCount() {
-        return context.getState().getRowCount();
+        long rowCount = context.getState().getRowCount();
+        // In a stored program it derives from rows that no response shows.
+        return session.findCall() != null || context.hasRunPrograms()
+                ? rowCount
+                : context.getInputs()
+                        .getFirstValue(new StatementInputs.Source(StatementInputs.Kind.ROW_COUNT), rowCount);
     }
 
     @Override

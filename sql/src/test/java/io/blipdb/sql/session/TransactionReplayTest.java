@@ -71,6 +71,18 @@ class TransactionReplayTest {
     }
 
     @Test
+    void replayRepeatsTheRowCountThatAPingHasCleared() {
+        first.execute("BEGIN; " + FIND_MEMBER + "; UPDATE item SET amount = 0");
+        var _ = first.callSession(session -> { session.clearRowCount(); return true; });
+        first.execute("INSERT INTO note (body) VALUES (ROW_COUNT())");
+        addMember();
+        first.execute("COMMIT");
+
+        assertThat(second.query("SELECT body FROM note")).containsExactly("0");
+        assertThat(getReplayCount()).isOne();
+    }
+
+    @Test
     void failedSnapshotAdvanceReplaysAndContinuesTheStatement() {
         first.execute("BEGIN; SELECT amount > 0 FROM item WHERE id = 1");
         second.execute("UPDATE item SET amount = amount + 1");
