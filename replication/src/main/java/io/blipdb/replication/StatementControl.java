@@ -124,6 +124,12 @@ public interface StatementControl {
     /** Makes a statement fail with CONFLICT where it would move the snapshot. READ COMMITTED is unaffected. */
     void pinSnapshot();
 
+    /** Keeps the first plain read at REPEATABLE READ from moving to a later snapshot. */
+    void keepSnapshotForPlainReads();
+
+    /** Declares that a trigger or function of a write makes the execution's further reads, which may rely on its parents' locks. */
+    void recordProgramExecution();
+
     boolean isSnapshotPinned();
 
     /** Returns whether a recent edit of the catalog, such as a lock on a table that it has written, will fail its commit. */

@@ -59,9 +59,10 @@ final class LockPlanner {
         boolean mayBeWeak = (kind.isAppend() || (excludes && kind == StatementKind.WRITE))
                 && !isLarge
                 && !pending.locksTables
+                && !pending.dependsOnParentHolders()
                 && plainReads == null;
         return new LockPlan(
-                excludes || !request.isEmpty() ? addReferences(request, pending, held) : request,
+                excludes || !request.isEmpty() || pending.dependsOnParentHolders() ? addReferences(request, pending, held) : request,
                 excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS,
                 needed,
                 missing.size() < needed.size(),

@@ -75,6 +75,12 @@ final class PendingLocks {
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;
 
+    /** Whether a write has run a trigger or function. */
+    boolean hasRunProgram;
+
+    /** Whether that has read rows that nothing validates, as READ COMMITTED does. */
+    boolean hasUncertifiedProgramReads;
+
     /** Whether the execution has read with SKIP LOCKED, whose result no validation covers. */
     boolean skipsLockedRows;
 
@@ -173,6 +179,14 @@ final class PendingLocks {
 
     boolean hasReads() {
         return !readKeys.isEmpty() || !readRanges.isEmpty();
+    }
+
+    /**
+     * Returns whether the execution may have missed what an earlier holder of a parent wrote, as in a trigger that counts the
+     * children. It then awaits its reference locks, and restarts after such a holder's commit.
+     */
+    boolean dependsOnParentHolders() {
+        return hasUncertifiedProgramReads && !references.isEmpty();
     }
 
     boolean isEmpty() {

@@ -188,6 +188,11 @@ final class StatementLocks {
         pending.hasCurrentPlainReads |= !getKind().isSingleStatement() && restarts.isAllowed();
     }
 
+    /** See {@link PendingLocks#dependsOnParentHolders}. */
+    void addUncertifiedProgramRead() {
+        pending.hasUncertifiedProgramReads |= restarts.isAllowed();
+    }
+
     void addExaminedRead(Access read) {
         pending.examinedReads = PendingLocks.appendCoverable(pending.examinedReads, read);
     }

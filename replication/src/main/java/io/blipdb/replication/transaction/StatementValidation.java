@@ -59,6 +59,10 @@ final class StatementValidation {
         accesses.addAll(pending.writes);
         accesses.addAll(pending.currentReads);
         accesses.addAll(pending.definitionReads);
+        if (pending.dependsOnParentHolders() && statement.getRestarts().validatesUnlockedReads()) {
+            pending.references.forEach(
+                    parent -> accesses.add(parent.withMode(RowLockMode.SHARED).toAccess()));
+        }
         CounterReservations.Claim reservation = pending.reservation;
         if (reservation != null && reservation.readMask() != 0) {
             accesses.add(Access.ofKey(AccessKind.READ, reservation.delta().key(), reservation.readMask()));

@@ -63,7 +63,6 @@ final class TransactionStatements implements StatementControl {
     /** Whether a query at REPEATABLE READ has read a user's table without a lock. */
     private boolean hasSnapshotRead;
 
-    private boolean hasLockingRead;
 
     private boolean ended;
 
@@ -341,6 +340,16 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public void keepSnapshotForPlainReads() {
+        hasSnapshotRead = true;
+    }
+
+    @Override
+    public void recordProgramExecution() {
+        getData().getStatementLocks().getPending().hasRunProgram = true;
+    }
+
+    @Override
     public boolean isSnapshotPinned() {
         return snapshot.isPinned();
     }
@@ -437,7 +446,13 @@ final class TransactionStatements implements StatementControl {
         }
         AccessKind kind =
                 ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
-        hasLockingRead |= mode != LockMode.PLAIN;
+        if (kind == null && isProgramRead(key)) {
+            if (settings.getPolicy().kind().isSingleStatement()) {
+                // Its references take no locks, so only certification finds the commit of a parent's holder.
+                return AccessKind.READ;
+            }
+            getData().getStatementLocks().addUncertifiedProgramRead();
+        }
         if (kind == AccessKind.SNAPSHOT_READ && !hasSnapshotRead) {
             prepareSnapshotRead(key);
         }
@@ -456,11 +471,15 @@ final class TransactionStatements implements StatementControl {
         if (isolationLevel == IsolationLevel.REPEATABLE_READ
                 && !localRead
                 && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
-            // Any other earlier statement, such as the READ LOCAL of a dump, has chosen the snapshot.
-            var _ = (hasLockingRead || hasWrites())
-                    && getData().getStatementLocks().getRestarts().tryPreferLatestSnapshot();
+            var _ = getData().getStatementLocks().getRestarts().tryPreferLatestSnapshot();
             hasSnapshotRead = true;
         }
+    }
+
+    private boolean isProgramRead(byte[] key) {
+        return data != null
+                && data.getStatementLocks().getPending().hasRunProgram
+                && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID;
     }
 
     /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */

@@ -401,6 +401,9 @@ final class ProgramRunner {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }
+        if (transaction != null && !invokers.isEmpty() && root.getPlan().changesData()) {
+            transaction.getStatementControl().recordProgramExecution();
+        }
         Runnable execution = () ->
                 context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
         if (transaction != null && isInClientExpression()) {

@@ -33,6 +33,10 @@ class SnapshotStartTest {
     @ValueSource(
             strings = {
                 "INSERT INTO d.carts VALUES (2, 0)",
+                "INSERT INTO d.carts SELECT id + 1, 0 FROM d.carts WHERE state = 9",
+                "SET @state = (SELECT state FROM d.carts WHERE id = 1)",
+                "UPDATE d.carts SET state = 1 WHERE FALSE",
+                "SELECT * FROM d.carts LIMIT 0",
                 "UPDATE d.carts SET state = 1 WHERE id = 1",
                 "SELECT * FROM d.carts WHERE id = 1 FOR UPDATE",
                 "SELECT * FROM d.carts WHERE state = 0 FOR SHARE",
@@ -63,6 +67,15 @@ class SnapshotStartTest {
     @Test
     void consistentSnapshotDoesNotMove() {
         cluster.executeScript(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT; INSERT INTO d.carts VALUES (2, 0)");
+
+        awaitOrderUnderNamedLock();
+
+        assertThat(cluster.executeStatement(reader, COUNT_ORDERS).listKeys()).containsExactly("0");
+    }
+
+    @Test
+    void snapshotOfADumpDoesNotMove() {
+        cluster.executeScript(reader, "LOCK TABLES d.orders READ /*!32311 LOCAL */");
 
         awaitOrderUnderNamedLock();
 

@@ -172,6 +172,7 @@ final class TableLockCommands {
             transaction.beginLockSnapshot();
             BlockingTransactions.awaitCompletion(transaction.beginStatement(true));
             transaction.confirmSnapshot();
+            transaction.getTransaction().getStatementControl().keepSnapshotForPlainReads();
             isUsable = !context.getTableLocks().isExcludedAt(transaction.getTransaction(), reads);
             return isUsable;
         } finally {

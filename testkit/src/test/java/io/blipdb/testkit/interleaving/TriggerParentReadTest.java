@@ -1,0 +1,75 @@
+package io.blipdb.testkit.interleaving;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The trigger of a child's insert sees the commit of whoever has held the parent before that insert. */
+@Timeout(300)
+class TriggerParentReadTest {
+    private static final String BUY_TICKET = "INSERT INTO ticket (event_id) VALUES (1)";
+
+    @AutoClose
+    private final SqlCluster cluster = new SqlCluster(1);
+
+    private final SimulatedConnection buyer = cluster.openConnection(0);
+    private final SimulatedConnection holder = cluster.openConnection(1);
+
+    @BeforeEach
+    void createSchema() {
+        cluster.executeScript(buyer, """
+                CREATE DATABASE d; USE d; CREATE TABLE event (id INT PRIMARY KEY, is_open INT); INSERT INTO event VALUES (1, 1);
+                CREATE TABLE orders (id INT PRIMARY KEY); CREATE TABLE closing (event_id INT PRIMARY KEY);
+                CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, event_id INT, FOREIGN KEY (event_id) REFERENCES event (id))""");
+        cluster.executeScript(holder, "USE d");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ-COMMITTED  | AFTER  | UPDATE event SET is_open = 0
+            READ-COMMITTED  | AFTER  | INSERT INTO closing VALUES (1)
+            READ-COMMITTED  | BEFORE | UPDATE event SET is_open = 0
+            REPEATABLE-READ | AFTER  | INSERT INTO closing VALUES (1)
+            """)
+    void triggerSeesTheCommitThatItsInsertHasWaitedFor(String level, String timing, String closingStatement) {
+        createTrigger(level, timing);
+        cluster.executeScript(holder, "BEGIN; SELECT id FROM event WHERE id = 1 FOR UPDATE; " + closingStatement);
+        cluster.executeScript(buyer, "BEGIN; INSERT INTO orders VALUES (1)");
+
+        CompletableFuture<Response> insert = cluster.startStatement(buyer, BUY_TICKET);
+        cluster.executeScript(holder, "SELECT id FROM event WHERE id = 2 FOR UPDATE; COMMIT");
+
+        assertThat(cluster.awaitResult(insert).errorNumber()).isEqualTo(1644);
+    }
+
+    /** The holder usually commits while the trigger sleeps. Otherwise it waits for the buyer, and counts that ticket. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DO 0", "BEGIN; INSERT INTO orders VALUES (1)"})
+    void ticketThatRacesWithTheHolderIsCountedOrRefused(String earlierStatements) {
+        createTrigger("READ-COMMITTED", "AFTER");
+        cluster.executeStatement(buyer, "CREATE TRIGGER delay AFTER INSERT ON ticket FOR EACH ROW DO SLEEP(@seconds)");
+        cluster.executeScript(buyer, "SET @seconds = 0; %s; SET @seconds = 1; %s".formatted(BUY_TICKET, earlierStatements));
+        cluster.executeScript(holder, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
+
+        CompletableFuture<?> purchase = cluster.startStatement(buyer, BUY_TICKET).thenCompose(_ -> buyer.submitStatement("COMMIT"));
+        Response count = cluster.executeScript(holder, """
+                SELECT id FROM event WHERE id = 1 FOR UPDATE; INSERT INTO closing VALUES (1); SELECT COUNT(*) FROM ticket""");
+        cluster.executeStatement(holder, "COMMIT");
+        assertThat(cluster.waitInRealTime(purchase::isDone)).isTrue();
+
+        assertThat(cluster.executeStatement(holder, "SELECT COUNT(*) FROM ticket").rows()).isEqualTo(count.rows());
+    }
+
+    private void createTrigger(String level, String timing) {
+        cluster.executeStatement(buyer, """
+                CREATE TRIGGER check_event %s INSERT ON ticket FOR EACH ROW
+                IF NOT (SELECT is_open FROM event WHERE id = 1) OR EXISTS (TABLE closing) THEN SIGNAL SQLSTATE '45000'; END IF""".formatted(timing));
+        cluster.executeStatement(buyer, "SET transaction_isolation = '" + level + "'");
+    }
+}
