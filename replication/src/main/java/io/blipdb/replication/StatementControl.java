@@ -127,7 +127,7 @@ public interface StatementControl {
     /** Keeps the first plain read at REPEATABLE READ from moving to a later snapshot. */
     void keepSnapshotForPlainReads();
 
-    /** Declares that a trigger or function of a write makes the execution's further reads, which may rely on its parents' locks. */
+    /** Declares that a trigger or function makes the execution's further reads, which may rely on the statement's locks. */
     void recordProgramExecution();
 
     boolean isSnapshotPinned();

@@ -75,11 +75,14 @@ final class PendingLocks {
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;
 
-    /** Whether a write has run a trigger or function. */
+    /** Whether the execution has run a trigger or function. */
     boolean hasRunProgram;
 
-    /** Whether that has read rows that nothing validates, as READ COMMITTED does. */
-    boolean hasUncertifiedProgramReads;
+    /**
+     * The uncertified reads since then. They precede the statement's lock request, but must see the commits that it waits for, so
+     * they count as {@link #currentReads} if the statement takes any lock.
+     */
+    List<Access> programReads = List.of();
 
     /** Whether the execution has read with SKIP LOCKED, whose result no validation covers. */
     boolean skipsLockedRows;
@@ -181,12 +184,9 @@ final class PendingLocks {
         return !readKeys.isEmpty() || !readRanges.isEmpty();
     }
 
-    /**
-     * Returns whether the execution may have missed what an earlier holder of a parent wrote, as in a trigger that counts the
-     * children. It then awaits its reference locks, and restarts after such a holder's commit.
-     */
+    /** Returns whether a weak reference lock would let another holder of a parent change {@link #programReads}. */
     boolean dependsOnParentHolders() {
-        return hasUncertifiedProgramReads && !references.isEmpty();
+        return !programReads.isEmpty() && !references.isEmpty();
     }
 
     boolean isEmpty() {

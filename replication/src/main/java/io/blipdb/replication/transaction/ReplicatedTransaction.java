@@ -119,7 +119,7 @@ public final class ReplicatedTransaction implements Transaction {
     @Override
     public byte @Nullable [] get(byte[] key, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         statements.checkCertifiable(mode, waitPolicy);
-        AccessKind kind = statements.getAccessKind(key, mode, waitPolicy);
+        AccessKind kind = statements.getAccessKind(key, null, mode, waitPolicy);
         // A read that is not recorded cannot conflict, so it needs no update lock.
         if (statements.allowsUpdateLocks() && mode == LockMode.PLAIN && kind != null) {
             getData().getUpdateLocks().prepareKeyRead(key, columnMask);
@@ -147,7 +147,7 @@ public final class ReplicatedTransaction implements Transaction {
             byte[] from, byte[] to, boolean reverse, long columnMask, LockMode mode, LockWaitPolicy waitPolicy) {
         statements.checkCertifiable(mode, waitPolicy);
         var range = new MergingCursor.Range(from, to, reverse);
-        AccessKind kind = statements.getAccessKind(from, mode, waitPolicy);
+        AccessKind kind = statements.getAccessKind(from, to, mode, waitPolicy);
         if (kind == null && statements.findData() == null) {
             return snapshot.openCursor(range, null);
         }
@@ -201,7 +201,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void recordPlainRead(byte[] key) {
-        AccessKind kind = statements.getAccessKind(key, LockMode.PLAIN, LockWaitPolicy.WAIT);
+        AccessKind kind = statements.getAccessKind(key, null, LockMode.PLAIN, LockWaitPolicy.WAIT);
         if (kind != null) {
             getData().recordRead(key, kind, ColumnMask.ALL);
         }

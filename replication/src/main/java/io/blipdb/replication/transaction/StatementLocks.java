@@ -37,6 +37,8 @@ final class StatementLocks {
     /** Every commit up to this one preceded the statement. */
     private final long startSeqno;
 
+    private boolean hasFirstSnapshotRead;
+
     private PendingLocks pending = new PendingLocks();
     private @Nullable ImmediateLocks immediateLocks;
     private @Nullable LockAcquisition acquisition;
@@ -188,9 +190,20 @@ final class StatementLocks {
         pending.hasCurrentPlainReads |= !getKind().isSingleStatement() && restarts.isAllowed();
     }
 
-    /** See {@link PendingLocks#dependsOnParentHolders}. */
-    void addUncertifiedProgramRead() {
-        pending.hasUncertifiedProgramReads |= restarts.isAllowed();
+    /** See {@link PendingLocks#programReads}. */
+    void addProgramRead(Access read) {
+        if (restarts.isAllowed() && !settings.getPolicy().isReplay()) {
+            pending.programReads = PendingLocks.appendCoverable(pending.programReads, read);
+        }
+    }
+
+    void recordFirstSnapshotRead() {
+        hasFirstSnapshotRead = true;
+    }
+
+    /** Returns whether the statement has made the transaction's first plain read at REPEATABLE READ. */
+    boolean hasFirstSnapshotRead() {
+        return hasFirstSnapshotRead;
     }
 
     void addExaminedRead(Access read) {

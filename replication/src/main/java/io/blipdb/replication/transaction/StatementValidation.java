@@ -59,9 +59,8 @@ final class StatementValidation {
         accesses.addAll(pending.writes);
         accesses.addAll(pending.currentReads);
         accesses.addAll(pending.definitionReads);
-        if (pending.dependsOnParentHolders() && statement.getRestarts().validatesUnlockedReads()) {
-            pending.references.forEach(
-                    parent -> accesses.add(parent.withMode(RowLockMode.SHARED).toAccess()));
+        if (statement.getRestarts().validatesUnlockedReads()) {
+            accesses.addAll(pending.programReads);
         }
         CounterReservations.Claim reservation = pending.reservation;
         if (reservation != null && reservation.readMask() != 0) {

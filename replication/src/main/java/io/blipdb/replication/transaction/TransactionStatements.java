@@ -346,7 +346,9 @@ final class TransactionStatements implements StatementControl {
 
     @Override
     public void recordProgramExecution() {
-        getData().getStatementLocks().getPending().hasRunProgram = true;
+        if (!singleQuery) {
+            getData().getStatementLocks().getPending().hasRunProgram = true;
+        }
     }
 
     @Override
@@ -431,9 +433,9 @@ final class TransactionStatements implements StatementControl {
         }
     }
 
-    /** Returns null for a read that is not recorded. */
+    /** Returns null for a read that is not recorded. {@code end} is null for the read of one key. */
     @Nullable
-    AccessKind getAccessKind(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
+    AccessKind getAccessKind(byte[] key, byte @Nullable [] end, LockMode mode, LockWaitPolicy waitPolicy) {
         if (mode == LockMode.PLAIN && (certifiesReads || needsCommitAsProof())) {
             return AccessKind.READ;
         }
@@ -446,15 +448,15 @@ final class TransactionStatements implements StatementControl {
         }
         AccessKind kind =
                 ReadKinds.getKind(mode, singleQuery ? IsolationLevel.READ_COMMITTED : isolationLevel, snapshot);
-        if (kind == null && isProgramRead(key)) {
+        if (kind == AccessKind.SNAPSHOT_READ && !hasSnapshotRead) {
+            prepareSnapshotRead(key);
+        }
+        if (isCurrentProgramRead(key, kind)) {
             if (settings.getPolicy().kind().isSingleStatement()) {
                 // Its references take no locks, so only certification finds the commit of a parent's holder.
                 return AccessKind.READ;
             }
-            getData().getStatementLocks().addUncertifiedProgramRead();
-        }
-        if (kind == AccessKind.SNAPSHOT_READ && !hasSnapshotRead) {
-            prepareSnapshotRead(key);
+            getData().getStatementLocks().addProgramRead(new Access(AccessKind.READ, key, end, ColumnMask.ALL));
         }
         ParentLocks parents = data == null ? null : data.findParentLocks();
         if (parents != null && (kind == null || kind == AccessKind.SNAPSHOT_READ)) {
@@ -472,14 +474,22 @@ final class TransactionStatements implements StatementControl {
                 && !localRead
                 && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
             var _ = getData().getStatementLocks().getRestarts().tryPreferLatestSnapshot();
+            getData().getStatementLocks().recordFirstSnapshotRead();
             hasSnapshotRead = true;
         }
     }
 
-    private boolean isProgramRead(byte[] key) {
-        return data != null
-                && data.getStatementLocks().getPending().hasRunProgram
-                && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID;
+    /** Returns whether a trigger or function makes an uncertified read for which InnoDB would take its snapshot only now. */
+    private boolean isCurrentProgramRead(byte[] key, @Nullable AccessKind kind) {
+        if (data == null
+                || !data.getStatementLocks().getPending().hasRunProgram
+                || Keys.getKeyspaceId(key) < Keys.FIRST_USER_KEYSPACE_ID) {
+            return false;
+        }
+        return kind == null
+                || (kind == AccessKind.SNAPSHOT_READ
+                        && data.getStatementLocks().hasFirstSnapshotRead()
+                        && !snapshot.isPinned());
     }
 
     /** InnoDB reads all tables of such a statement with locks, and so at their latest versions. */

@@ -401,7 +401,7 @@ final class ProgramRunner {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }
-        if (transaction != null && !invokers.isEmpty() && root.getPlan().changesData()) {
+        if (transaction != null && !invokers.isEmpty()) {
             transaction.getStatementControl().recordProgramExecution();
         }
         Runnable execution = () ->

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The trigger of a child's insert sees the commit of whoever has held the parent before that insert. */
+/** A trigger or function sees the commit of whoever has held a parent before its statement. */
 @Timeout(300)
 class TriggerParentReadTest {
     private static final String BUY_TICKET = "INSERT INTO ticket (event_id) VALUES (1)";
@@ -64,6 +64,37 @@ class TriggerParentReadTest {
         assertThat(cluster.waitInRealTime(purchase::isDone)).isTrue();
 
         assertThat(cluster.executeStatement(holder, "SELECT COUNT(*) FROM ticket").rows()).isEqualTo(count.rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            READ-COMMITTED  | SELECT check_empty()
+            READ-COMMITTED  | SET @result = check_empty()
+            READ-COMMITTED  | UPDATE event SET is_open = 0 WHERE id = 1
+            REPEATABLE-READ | SELECT check_empty()
+            REPEATABLE-READ | SET @result = check_empty()
+            REPEATABLE-READ | UPDATE event SET is_open = 0 WHERE id = 1
+            """)
+    void programSeesTheChildThatItsParentLockHasWaitedFor(String level, String statement) {
+        cluster.executeStatement(holder, """
+                CREATE FUNCTION check_empty() RETURNS INT READS SQL DATA BEGIN
+                  DECLARE result INT;
+                  SELECT id INTO result FROM event WHERE id = 1 FOR UPDATE;
+                  SELECT COUNT(*) INTO result FROM ticket;
+                  IF result > 0 THEN SIGNAL SQLSTATE '45000'; END IF;
+                  RETURN TRUE;
+                END""");
+        cluster.executeStatement(holder, """
+                CREATE TRIGGER check_tickets BEFORE UPDATE ON event FOR EACH ROW
+                IF EXISTS (TABLE ticket) THEN SIGNAL SQLSTATE '45000'; END IF""");
+        cluster.executeScript(buyer, "BEGIN; " + BUY_TICKET);
+        cluster.runLogRound();
+        cluster.executeScript(holder, "SET transaction_isolation = '" + level + "'; BEGIN; INSERT INTO orders VALUES (1)");
+
+        CompletableFuture<Response> check = cluster.startStatement(holder, statement);
+        cluster.executeStatement(buyer, "COMMIT");
+
+        assertThat(cluster.awaitResult(check).errorNumber()).isEqualTo(1644);
     }
 
     private void createTrigger(String level, String timing) {
