@@ -175,6 +175,7 @@ public final class Follower implements AutoCloseable {
     private void stopApplier() {
         RunningApplier current = running;
         if (current != null) {
+            current.applier().markStopped();
             current.thread().interrupt();
             running = null;
         }

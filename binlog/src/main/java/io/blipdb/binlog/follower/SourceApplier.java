@@ -60,6 +60,7 @@ final class SourceApplier implements Runnable {
     private final PasswordCipher cipher;
     private final Progress start;
     private final long ownerToken;
+    private volatile boolean isStopped;
     private volatile boolean isConnected;
     private volatile long appliedTimestampMillis;
     private volatile String connectionError;
@@ -99,6 +100,17 @@ final class SourceApplier implements Runnable {
         return millis == 0 ? 0 : Math.max(0, System.currentTimeMillis() - millis) / 1000;
     }
 
+    /** Precedes the interruption of its thread, which a wait for a commit ignores. */
+    void markStopped() {
+        isStopped = true;
+    }
+
+    private void checkNotStopped() throws InterruptedException {
+        if (isStopped) {
+            throw new InterruptedException("The applier was stopped");
+        }
+    }
+
     @Override
     public void run() {
         try {
@@ -108,6 +120,8 @@ final class SourceApplier implements Runnable {
                 if (TRANSIENT_ERRORS.contains(error.getCode())) {
                     throw error;
                 }
+                // A node that stops fails valid transactions.
+                checkNotStopped();
                 stopReplication(error);
             }
         } catch (InterruptedException | FencedException _) {
@@ -163,6 +177,7 @@ final class SourceApplier implements Runnable {
 
     /** A batch that fails is split, so that replication stops exactly before the transaction that causes it. */
     private void applyBatch(List<SourceTransaction> batch, ApplierSession session) throws InterruptedException {
+        checkNotStopped();
         SourceTransaction first = batch.getFirst();
         QueryEvent definition = first.definition();
         try {
@@ -250,6 +265,7 @@ final class SourceApplier implements Runnable {
             }
         } catch (SqlException failure) {
             if (!TRANSIENT_ERRORS.contains(failure.getCode())) {
+                checkNotStopped();
                 // An operator's repair of the table must not pass for the statement's effect.
                 executeAsOwner(records ->
                         records.putProgress(new Progress(records.getProgress().position(), null)));

@@ -25,6 +25,8 @@ final class SessionVariables {
             .put("autocommit", "ON")
             .put("completion_type", "NO_CHAIN")
             .put("unique_checks", "ON")
+            // A read lock pauses Galera's appliers, for which the start of a snapshot would wait.
+            .put("wsrep_sync_wait", "0")
             // Limits
             .put("sql_big_selects", "ON")
             .put("sql_safe_updates", "OFF")

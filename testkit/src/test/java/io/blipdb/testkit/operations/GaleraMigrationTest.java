@@ -133,6 +133,34 @@ class GaleraMigrationTest {
         }
     }
 
+    /** The copy's read lock pauses the appliers of its node, for which a session with wsrep_sync_wait would wait. */
+    @Test
+    void copySucceedsWhileAnotherGaleraNodeWrites(@TempDir Path directory) throws Exception {
+        LocalCluster cluster = closer.register(Operator.createCluster(directory.resolve("cluster"), 1));
+        cluster.start();
+        startGalera(directory);
+        SourceServer galera1 = galeraNodes.getFirst();
+        galera1.executeSql(ACCOUNT_SCRIPT + "; CREATE DATABASE shop; CREATE TABLE shop.venue (id INT PRIMARY KEY); INSERT INTO shop.venue VALUES (7)");
+        startOnSale(createTarget(galeraNodes.stream()
+                .map(server -> HostAndPort.fromParts("127.0.0.1", server.getPort()))
+                .toList()));
+        LocalNode node = cluster.getNode("node1");
+        try {
+            Operator.runBlipDb(
+                    0,
+                    "migrate",
+                    "copy",
+                    "--source=127.0.0.1:" + galera1.getPort(),
+                    "--target=" + node.getMember().getSqlAddress(),
+                    "--threads=16",
+                    "shop");
+        } finally {
+            var _ = stopOnSale();
+        }
+
+        assertThat(executeSql(node, "SELECT id FROM shop.venue")).containsExactly("7");
+    }
+
     private void startGalera(Path directory) throws Exception {
         int firstPort = FreePorts.findPort();
         for (int index = 0; index < 3; index++) {

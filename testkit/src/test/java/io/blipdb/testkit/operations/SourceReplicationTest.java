@@ -174,6 +174,34 @@ class SourceReplicationTest {
         assertSameRows("SELECT * FROM shop.b ORDER BY n");
     }
 
+    /** With the binary log, each transaction of a batch commits by itself, so the stop falls within a batch. */
+    @Test
+    void gracefulStopOfTheApplyingNodeDoesNotStopReplication() throws Exception {
+        startReplication(Product.MARIADB, false);
+        source.executeSql("CREATE TABLE shop.a (n INT)");
+        assertSameRows("SHOW TABLES FROM shop");
+        executeSql(node, "STOP REPLICA");
+        source.executeSql("INSERT INTO shop.a VALUES (1); ".repeat(3000) + "INSERT INTO shop.a VALUES (2)");
+        executeSql(node, "SET GLOBAL log_bin = ON");
+        try {
+            executeSql(node, "START REPLICA");
+            Operator.waitUntil(
+                    "a row is applied",
+                    () -> !executeSql(node, "SELECT n FROM shop.a LIMIT 1").isEmpty()
+                            && readStatus("Replica_IO_State").startsWith("Running on "));
+            LocalNode owner = cluster.getNode(readStatus("Replica_IO_State").replace("Running on ", ""));
+
+            owner.stop();
+            owner.start();
+            owner.awaitReady(Duration.ofMinutes(1));
+
+            assertThat(readStatus("Last_Error")).isEmpty();
+        } finally {
+            executeSql(node, "SET GLOBAL log_bin = OFF");
+        }
+        assertSameRows("SELECT COUNT(*), SUM(n) FROM shop.a");
+    }
+
     /** With a backlog of definitions, a stop often falls within one, or between one and its position. */
     @Test
     void interruptedDefinitionsApplyOnce() throws Exception {
