@@ -1,23 +1,23 @@
 package io.blipdb.group.membership;
 
-import io.blipdb.group.VersionRange;
-import io.blipdb.group.format.Voter;
-import io.blipdb.group.format.Epochs;
-import java.util.HashSet;
-import java.util.Set;
 import io.blipdb.group.GroupEvent;
+import io.blipdb.group.VersionRange;
 import io.blipdb.group.format.ClusterIds;
+import io.blipdb.group.format.Epochs;
 import io.blipdb.group.format.Frame;
 import io.blipdb.group.format.Membership;
 import io.blipdb.group.format.Message;
+import io.blipdb.group.format.Voter;
 import io.blipdb.group.state.NodeContext;
 import io.blipdb.group.state.Peer;
 import io.blipdb.group.state.Replica;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Keeps members of different clusters apart, and lets a member with an empty disk learn which cluster it is in. */
 public final class ClusterIdGuard {
@@ -108,7 +108,8 @@ public final class ClusterIdGuard {
     }
 
     private boolean holdsElectionWithoutLocalVote(Message.Heartbeat heartbeat) {
-        boolean hasPromotedIncarnation = !replica.isRefilled() && (replica.getIncarnation() & Voter.COPIED_LOG_BIT) == 0;
+        boolean hasPromotedIncarnation =
+                !replica.isRefilled() && (replica.getIncarnation() & Voter.COPIED_LOG_BIT) == 0;
         return hasPromotedIncarnation
                 && replica.getMembership().clusterVersion() >= VersionRange.VERSION_6
                 && Epochs.followsSamePromotion(heartbeat.status().last().epoch(), replica.getPromisedEpoch())

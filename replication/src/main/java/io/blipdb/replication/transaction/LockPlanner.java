@@ -62,7 +62,9 @@ final class LockPlanner {
                 && !pending.dependsOnParentHolders()
                 && plainReads == null;
         return new LockPlan(
-                excludes || !request.isEmpty() || pending.dependsOnParentHolders() ? addReferences(request, pending, held) : request,
+                excludes || !request.isEmpty() || pending.dependsOnParentHolders()
+                        ? addReferences(request, pending, held)
+                        : request,
                 excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS,
                 needed,
                 missing.size() < needed.size(),

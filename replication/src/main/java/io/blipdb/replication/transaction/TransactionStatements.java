@@ -63,7 +63,6 @@ final class TransactionStatements implements StatementControl {
     /** Whether a query at REPEATABLE READ has read a user's table without a lock. */
     private boolean hasSnapshotRead;
 
-
     private boolean ended;
 
     TransactionStatements(

@@ -6,6 +6,7 @@ import io.blipdb.program.Condition;
 import io.blipdb.program.Interpreter;
 import io.blipdb.program.Request;
 import io.blipdb.program.UnsupportedProgramException;
+import io.blipdb.replication.ChildKeyspaces;
 import io.blipdb.replication.Savepoint;
 import io.blipdb.replication.StatementControl;
 import io.blipdb.replication.StatementKind;
@@ -401,13 +402,10 @@ final class ProgramRunner {
             // The client's statement certifies only the definitions that it names itself.
             plan.descriptorKeys().forEach(transaction::requireUnchanged);
         }
-        if (transaction != null && !invokers.isEmpty()) {
-            transaction.getStatementControl().recordProgramExecution();
-        }
         Runnable execution = () ->
                 context.executePlan(plan, frame.getVariables(), plan.usesTransaction() ? transaction : null, sink);
-        if (transaction != null && isInClientExpression()) {
-            executeInClientExpression(plan, transaction.getStatementControl(), execution);
+        if (transaction != null && !invokers.isEmpty()) {
+            executeForInvoker(plan, transaction.getStatementControl(), execution);
         } else {
             execution.run();
         }
@@ -415,6 +413,24 @@ final class ProgramRunner {
             // As in MySQL, the new mode lasts until the program ends.
             frame.setScope(frame.getScope().withSqlMode(state.getVariables().getSqlMode()));
             state.getVariables().setValue(SystemVariable.SQL_MODE, sessionMode);
+        }
+    }
+
+    /** A statement of a trigger or function sets its own foreign keys in the lock policy, and its invoker continues afterwards. */
+    private void executeForInvoker(Plan plan, StatementControl statementControl, Runnable execution) {
+        statementControl.recordProgramExecution();
+        ChildKeyspaces invokerChildren = statementControl.getLockPolicy().children();
+        try {
+            if (isInClientExpression()) {
+                executeInClientExpression(plan, statementControl, execution);
+            } else {
+                execution.run();
+            }
+        } finally {
+            if (invokerChildren != null) {
+                statementControl.updateLockPolicy(policy -> policy.withChildren(
+                        CombinedChildKeyspaces.combineKeyspaces(invokerChildren, policy.children())));
+            }
         }
     }
 

@@ -73,7 +73,10 @@ class TransactionReplayTest {
     @Test
     void replayRepeatsTheRowCountThatAPingHasCleared() {
         first.execute("BEGIN; " + FIND_MEMBER + "; UPDATE item SET amount = 0");
-        var _ = first.callSession(session -> { session.clearRowCount(); return true; });
+        var _ = first.callSession(session -> {
+            session.clearRowCount();
+            return true;
+        });
         first.execute("INSERT INTO note (body) VALUES (ROW_COUNT())");
         addMember();
         first.execute("COMMIT");

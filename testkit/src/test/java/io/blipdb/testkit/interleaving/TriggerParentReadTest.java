@@ -1,6 +1,5 @@
 package io.blipdb.testkit.interleaving;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trigger or function sees the commit of whoever has held a parent before its statement. */
 @Timeout(300)
@@ -54,16 +54,20 @@ class TriggerParentReadTest {
     void ticketThatRacesWithTheHolderIsCountedOrRefused(String earlierStatements) {
         createTrigger("READ-COMMITTED", "AFTER");
         cluster.executeStatement(buyer, "CREATE TRIGGER delay AFTER INSERT ON ticket FOR EACH ROW DO SLEEP(@seconds)");
-        cluster.executeScript(buyer, "SET @seconds = 0; %s; SET @seconds = 1; %s".formatted(BUY_TICKET, earlierStatements));
+        cluster.executeScript(
+                buyer, "SET @seconds = 0; %s; SET @seconds = 1; %s".formatted(BUY_TICKET, earlierStatements));
         cluster.executeScript(holder, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
 
-        CompletableFuture<?> purchase = cluster.startStatement(buyer, BUY_TICKET).thenCompose(_ -> buyer.submitStatement("COMMIT"));
+        CompletableFuture<?> purchase =
+                cluster.startStatement(buyer, BUY_TICKET).thenCompose(_ -> buyer.submitStatement("COMMIT"));
         Response count = cluster.executeScript(holder, """
                 SELECT id FROM event WHERE id = 1 FOR UPDATE; INSERT INTO closing VALUES (1); SELECT COUNT(*) FROM ticket""");
         cluster.executeStatement(holder, "COMMIT");
         assertThat(cluster.waitInRealTime(purchase::isDone)).isTrue();
 
-        assertThat(cluster.executeStatement(holder, "SELECT COUNT(*) FROM ticket").rows()).isEqualTo(count.rows());
+        assertThat(cluster.executeStatement(holder, "SELECT COUNT(*) FROM ticket")
+                        .rows())
+                .isEqualTo(count.rows());
     }
 
     @ParameterizedTest
@@ -89,12 +93,36 @@ class TriggerParentReadTest {
                 IF EXISTS (TABLE ticket) THEN SIGNAL SQLSTATE '45000'; END IF""");
         cluster.executeScript(buyer, "BEGIN; " + BUY_TICKET);
         cluster.runLogRound();
-        cluster.executeScript(holder, "SET transaction_isolation = '" + level + "'; BEGIN; INSERT INTO orders VALUES (1)");
+        cluster.executeScript(
+                holder, "SET transaction_isolation = '" + level + "'; BEGIN; INSERT INTO orders VALUES (1)");
 
         CompletableFuture<Response> check = cluster.startStatement(holder, statement);
         cluster.executeStatement(buyer, "COMMIT");
 
         assertThat(cluster.awaitResult(check).errorNumber()).isEqualTo(1644);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM event WHERE id = get_event_id() FOR UPDATE",
+                "UPDATE event SET is_open = 0 WHERE id = get_event_id()",
+                "UPDATE event SET is_open = 0 WHERE id IN (0, 1)",
+                "DELETE FROM event WHERE id = get_event_id()"
+            })
+    void parentLockAfterAProgramWaitsForTheWriterOfAChild(String statement) {
+        cluster.executeScript(holder, """
+                INSERT INTO event VALUES (0, 1); INSERT INTO closing VALUES (1);
+                CREATE FUNCTION get_event_id() RETURNS INT DETERMINISTIC READS SQL DATA RETURN (SELECT MAX(event_id) FROM closing);
+                CREATE TRIGGER log_change AFTER UPDATE ON event FOR EACH ROW INSERT INTO orders VALUES (NEW.id); BEGIN""");
+        cluster.executeScript(buyer, "BEGIN; " + BUY_TICKET);
+        cluster.runLogRound();
+
+        CompletableFuture<Response> lock = cluster.startStatement(holder, statement);
+
+        assertThat(lock).isNotDone();
+        cluster.executeStatement(buyer, "ROLLBACK");
+        assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
     }
 
     private void createTrigger(String level, String timing) {

@@ -140,7 +140,9 @@ class GaleraMigrationTest {
         cluster.start();
         startGalera(directory);
         SourceServer galera1 = galeraNodes.getFirst();
-        galera1.executeSql(ACCOUNT_SCRIPT + "; CREATE DATABASE shop; CREATE TABLE shop.venue (id INT PRIMARY KEY); INSERT INTO shop.venue VALUES (7)");
+        galera1.executeSql(
+                ACCOUNT_SCRIPT
+                        + "; CREATE DATABASE shop; CREATE TABLE shop.venue (id INT PRIMARY KEY); INSERT INTO shop.venue VALUES (7)");
         startOnSale(createTarget(galeraNodes.stream()
                 .map(server -> HostAndPort.fromParts("127.0.0.1", server.getPort()))
                 .toList()));
