@@ -77,7 +77,6 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 In the tests of the speed changes, on overloaded machines:
 
-- A routed `LOCK TABLES` waited 77 s while later ones passed. A waiter that moves probably loses its position in the queue.
 - A node did not start once on a volume that the test had filled again after the ballast was freed. Its log was not kept.
 
 ## Only read in the code, and not tried

@@ -1,5 +1,6 @@
 package io.blipdb.replication;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +83,9 @@ public interface TransactionManager {
      */
     boolean isAppliedByView(long seqno);
 
+    /** Returns whether the previous process of a member may still serve. Meanwhile no seqno {@link #isAppliedByView is applied by the view}. */
+    boolean hasSupersededProcess();
+
     /** Asks the members to report as soon as they have applied {@code seqno}, so that {@link #isAppliedByView} needs no heartbeat. */
     void requestApplyConfirmations(long seqno);
 
@@ -108,6 +112,9 @@ public interface TransactionManager {
 
     /** Returns how long row locks outlast the silence of their holder's node or router. */
     Duration getEvictionTimeout();
+
+    /** Returns the clock of {@code lock_wait_timeout}, which stops during a blip of any node of the view. */
+    Ticker getLockWaitTicker();
 
     /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
     List<LockWait> listLockWaits(int maxCount);

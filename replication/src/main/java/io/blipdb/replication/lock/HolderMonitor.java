@@ -7,6 +7,7 @@ import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.group.Member;
 import io.blipdb.group.View;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.codec.BinaryReader;
 import io.blipdb.replication.codec.BinaryWriter;
 import io.blipdb.replication.lock.LockCommand.Revoke.Scope;
@@ -187,11 +188,24 @@ final class HolderMonitor {
         for (LockHolder holder : holders) {
             boolean isFailed = failedMemberIds.contains(holder.memberId) || isSilent(holder.memberId, nowNanos);
             if (isFailed
-                    && (holder.queuedRequest != null || (holder.hasPreemptibleLock() && hasFailed(holder, nowNanos)))) {
+                    && (hasRevocableWait(holder) || (holder.hasPreemptibleLock() && hasFailed(holder, nowNanos)))) {
                 revocations.addFirst(new LockCommand.Revoke(holder.transactionId, holder.grantSeqno, Scope.WAIT));
             }
         }
         return revocations;
+    }
+
+    /**
+     * A revoked wait is repeated at the end of its queue, so a node that is often silent would never lock a table. The queue of a
+     * table delays only the statements that lock or change it, and a table lock waits for a silent node in any case.
+     */
+    private static boolean hasRevocableWait(LockHolder holder) {
+        QueuedRequest request = holder.queuedRequest;
+        if (request == null) {
+            return false;
+        }
+        Lock lock = request.awaitedLocks.getFirst();
+        return lock.keyspaceId() != Keys.TURN_KEYSPACE_ID || lock.key().length == Keys.KEYSPACE_ID_BYTES;
     }
 
     private boolean mayHaveFailed(int memberId, long nowNanos) {

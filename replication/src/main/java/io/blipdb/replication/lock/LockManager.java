@@ -16,6 +16,7 @@ import io.blipdb.replication.certification.ConflictWindow;
 import io.blipdb.replication.certification.Writeset;
 import io.blipdb.replication.channel.ChannelRegistry;
 import io.blipdb.replication.metrics.Counters;
+import io.blipdb.replication.resource.BlipDetector;
 import io.blipdb.replication.snapshot.AppliedState;
 import io.blipdb.replication.snapshot.CompletionBatch;
 import io.blipdb.replication.upgrade.ConvertedHolder;
@@ -55,6 +56,8 @@ public final class LockManager {
     private final LockOutbox outbox;
     private final LockRequests requests;
     private final LockMaintenance maintenance;
+    private final BlipDetector blips;
+    private final LockWaitTicker waitTicker;
     private final ImplicitLocks implicitLocks = new ImplicitLocks();
     private final SharedLockTable sharedTable = new SharedLockTable(createTable());
     private final LockTableReader table = new LockTableReader(sharedTable);
@@ -71,6 +74,13 @@ public final class LockManager {
         this.outbox = new LockOutbox(group, ticker);
         this.requests = new LockRequests(outbox, counters, group.getEvictionTimeout(), ticker);
         this.maintenance = new LockMaintenance(group, table, requests, ticker.read());
+        this.blips = new BlipDetector(group, ticker);
+        this.waitTicker = new LockWaitTicker(ticker, group.getEvictionTimeout());
+    }
+
+    /** See {@link LockWaitTicker}. */
+    public Ticker getWaitTicker() {
+        return waitTicker;
     }
 
     public LockTableReader getTable() {
@@ -615,6 +625,7 @@ public final class LockManager {
     public void onTick(AppliedState appliedState) {
         long nowNanos = ticker.read();
         contention.onTick(nowNanos);
+        waitTicker.onTick(blips.listImpairedNodeIds());
         // A node that awaits its cluster version has no requests, but its peers need its heartbeats and its
         // maintenance.
         boolean isPrimary =

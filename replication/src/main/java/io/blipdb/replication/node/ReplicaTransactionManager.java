@@ -1,5 +1,6 @@
 package io.blipdb.replication.node;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.SetMultimap;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
@@ -150,6 +151,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean hasSupersededProcess() {
+        return !group.getStatus().supersededIds().isEmpty();
+    }
+
+    @Override
     public void requestApplyConfirmations(long seqno) {
         viewProgress.requestConfirmations(seqno);
     }
@@ -213,6 +219,11 @@ record ReplicaTransactionManager(
     @Override
     public Duration getEvictionTimeout() {
         return group.getEvictionTimeout();
+    }
+
+    @Override
+    public Ticker getLockWaitTicker() {
+        return services.locks().getWaitTicker();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Detects the time from a member's failure to the end of its catch-up, in which the other members serve its clients. See
@@ -38,16 +39,12 @@ public final class BlipDetector {
     public boolean detectBlip() {
         GroupStatus status = group.getStatus();
         long nowNanos = ticker.read();
-        if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
-            sampleNanos = nowNanos;
-            previousSampledSeqno = sampledSeqno;
-            sampledSeqno = status.committedSeqno();
-        }
+        sampleSeqno(status, nowNanos);
         boolean isBlip = false;
         Set<Integer> healthyIds = new HashSet<>();
         for (MemberStatus member : status.members()) {
             int memberId = member.member().id();
-            if (member.reachable() && member.appliedSeqno() >= previousSampledSeqno) {
+            if (isHealthy(member)) {
                 impairedSinceNanosById.remove(memberId);
                 healthyIds.add(memberId);
             } else {
@@ -57,5 +54,28 @@ public final class BlipDetector {
         return isBlip
                 && healthyIds.contains(group.getLocalMemberId())
                 && status.quorumRule().test(healthyIds);
+    }
+
+    /** Returns the members and replicas of the view that are unreachable or lag. */
+    public Set<Integer> listImpairedNodeIds() {
+        GroupStatus status = group.getStatus();
+        sampleSeqno(status, ticker.read());
+        return status.listAllNodes().stream()
+                .filter(node -> !isHealthy(node))
+                .map(node -> node.member().id())
+                .filter(status.view().memberIds()::contains)
+                .collect(Collectors.toSet());
+    }
+
+    private void sampleSeqno(GroupStatus status, long nowNanos) {
+        if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+            sampleNanos = nowNanos;
+            previousSampledSeqno = sampledSeqno;
+            sampledSeqno = status.committedSeqno();
+        }
+    }
+
+    private boolean isHealthy(MemberStatus node) {
+        return node.reachable() && node.appliedSeqno() >= previousSampledSeqno;
     }
 }

@@ -1,5 +1,8 @@
 package io.blipdb.sql.ddl;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.table.OutdatedValues;
@@ -39,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +63,7 @@ final class AlterTableStatement {
         }
         // Like MySQL, the statement reports its rows only for a table copy.
         record PendingChange(SchemaChange change, int oldCounterId, boolean reportsRows) {}
-        Optional<PendingChange> pendingChange = computeEditAfterRowLocks(context, editor -> {
+        Optional<PendingChange> pendingChange = computeEditInTurn(name, context, editor -> {
             Table table = editor.getOriginalCatalog().getTable(name);
             List<AlterAction> actions = ConditionalActions.selectActions(statement.actions(), table, context.session());
             SchemaChange change = createChange(
@@ -114,22 +118,35 @@ final class AlterTableStatement {
         }
     }
 
+    /** Queues with the other statements that lock or change {@code table}. They only poll for a pending change, so this would starve them. */
+    private static <T> T computeEditInTurn(
+            QualifiedName table, DefinitionContext context, Function<CatalogEditor, T> body) {
+        var result = new AtomicReference<T>();
+        context.session().runBeforeNewTableLocks(table, () -> result.set(computeEditAfterRowLocks(context, body)));
+        return Objects.requireNonNull(result.get());
+    }
+
     /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */
     private static <T> T computeEditAfterRowLocks(DefinitionContext context, Function<CatalogEditor, T> body) {
+        Ticker ticker = context.transactions().manager().getLockWaitTicker();
         Duration waitTime = Duration.ZERO;
         while (true) {
+            Stopwatch attemptTime = Stopwatch.createStarted(ticker);
             try {
                 return context.computeEdit(body);
             } catch (LockedRowsException failure) {
                 var wait = new RowLockWait(context.transactions().manager(), failure);
-                waitTime = waitTime.plus(CatalogEditor.TABLE_LOCK_TIMEOUT);
+                waitTime = waitTime.plus(Comparators.min(attemptTime.elapsed(), CatalogEditor.TABLE_LOCK_TIMEOUT));
+                Stopwatch pauseTime = Stopwatch.createStarted(ticker);
                 do {
-                    if (waitTime.compareTo(context.transactions().lockWaitTimeout()) >= 0) {
+                    if (waitTime.plus(pauseTime.elapsed())
+                                    .compareTo(context.transactions().lockWaitTimeout())
+                            >= 0) {
                         throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
                     }
                     context.sleep(RowLockWait.POLL_INTERVAL);
-                    waitTime = waitTime.plus(RowLockWait.POLL_INTERVAL);
                 } while (!wait.pollEnd());
+                waitTime = waitTime.plus(pauseTime.elapsed());
             }
         }
     }

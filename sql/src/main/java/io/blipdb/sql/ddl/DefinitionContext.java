@@ -2,6 +2,7 @@ package io.blipdb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import io.blipdb.sql.account.AccessControl;
 import io.blipdb.sql.account.Account;
@@ -224,14 +225,17 @@ record DefinitionContext(
 
     /** Repeats {@code attempt} while it throws {@link PendingChangeException}. Only the sleeps count towards the lock wait timeout. */
     <T> T retryAfterPendingChanges(Supplier<T> attempt) {
-        for (Duration waitTime = Duration.ZERO; ; waitTime = waitTime.plus(PENDING_CHANGE_POLL_INTERVAL)) {
+        Stopwatch waitTime = Stopwatch.createUnstarted(transactions.manager().getLockWaitTicker());
+        while (true) {
             try {
                 return attempt.get();
             } catch (PendingChangeException _) {
-                if (waitTime.compareTo(transactions.lockWaitTimeout()) >= 0) {
+                if (waitTime.elapsed().compareTo(transactions.lockWaitTimeout()) >= 0) {
                     throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
                 }
+                waitTime.start();
                 sleep(PENDING_CHANGE_POLL_INTERVAL);
+                waitTime.stop();
             }
         }
     }

@@ -163,8 +163,8 @@ public interface StatementContext extends EvaluationContext {
      */
     boolean admitDefinition(Transaction editTransaction, Catalog catalog, Set<QualifiedName> changedTables);
 
-    /** Runs {@code creation} while new locks of LOCK TABLES on {@code table}, and new global read locks, wait. */
-    void runBeforeNewTableLocks(QualifiedName table, Runnable creation);
+    /** Runs {@code definition} while new locks of LOCK TABLES on {@code table}, new global read locks and other such calls for it wait. */
+    void runBeforeNewTableLocks(QualifiedName table, Runnable definition);
 
     /** Returns whether the statement comes from a followed source, whose time zone may be unknown. */
     default boolean isFromSource() {

@@ -79,7 +79,8 @@ final class TableLockWait {
             releaseReplayLocks(catalog, use);
         }
         if (stopwatch == null) {
-            stopwatch = Stopwatch.createStarted();
+            stopwatch = Stopwatch.createStarted(
+                    session.getEngine().getTransactionManager().getLockWaitTicker());
         }
         if (stopwatch.elapsed().toSeconds() >= session.getVariables().getInteger(SystemVariable.LOCK_WAIT_TIMEOUT)) {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);

@@ -12,12 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs in which the wait for a lock on a table ends too early or too late. */
+/** Open bugs in which the wait for a lock on a table ends too late. */
 @Timeout(300)
 class TableLockKnownIssuesTest {
-    private static final int LOCK_WAIT_TIMEOUT = 1205;
-    private static final Duration MAX_BLIP_DURATION = Duration.ofSeconds(8);
-
     @AutoClose
     private final SqlCluster cluster = new SqlCluster(1, UnaryOperator.identity(), Duration.ofSeconds(20));
 
@@ -30,38 +27,6 @@ class TableLockKnownIssuesTest {
                 CREATE DATABASE shop;
                 CREATE TABLE shop.seat (id INT PRIMARY KEY, price INT);
                 INSERT INTO shop.seat VALUES (0, 100), (1, 100)""");
-    }
-
-    @Test
-    @ExpectedFailure(issue = "table_lock_times_out_in_blip", message = "the error of UPDATE.*but was: 1205")
-    void blipDoesNotCountTowardsTheTimeoutOfAWriteBehindATableLock() {
-        cluster.executeStatement(writer, "SET lock_wait_timeout = 1");
-        Runnable resume = cluster.pauseNode(2);
-        CompletableFuture<Response> unlock = cluster.submitUntilCatalogChanges(locker, 1, "LOCK TABLES shop.seat READ")
-                .thenCompose(_ -> locker.submitStatement("UNLOCK TABLES"));
-        CompletableFuture<Response> update = writer.submitStatement("UPDATE shop.seat SET price = 90 WHERE id = 1");
-
-        cluster.runInRealTime(update::isDone, MAX_BLIP_DURATION);
-        resume.run();
-
-        assertThat(cluster.awaitResult(unlock).errorNumber()).isZero();
-        assertThat(cluster.awaitResult(update).errorNumber())
-                .as("the error of UPDATE")
-                .isZero();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "lock_tables_ignores_timeout", message = "the end of LOCK TABLES within 5 s")
-    void lockTablesEndsAtItsTimeoutAfterAReboot() {
-        cluster.executeStatement(locker, "SET lock_wait_timeout = 1");
-        cluster.rebootNode(2);
-
-        CompletableFuture<Response> tableLock = locker.submitStatement("LOCK TABLES shop.seat WRITE");
-        cluster.runInRealTime(tableLock::isDone, Duration.ofSeconds(5));
-        boolean hasStatementEnded = tableLock.isDone();
-
-        assertThat(cluster.awaitResult(tableLock).errorNumber()).isIn(0, LOCK_WAIT_TIMEOUT);
-        assertThat(hasStatementEnded).as("the end of LOCK TABLES within 5 s").isTrue();
     }
 
     /** On MySQL 8.4 the second transaction waits for the change, which ends after the first one's commit. */

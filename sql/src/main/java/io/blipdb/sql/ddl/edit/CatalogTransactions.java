@@ -1,5 +1,6 @@
 package io.blipdb.sql.ddl.edit;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import io.blipdb.replication.BlockingTransactions;
@@ -117,6 +118,7 @@ public record CatalogTransactions(
         Set<Integer> lockedKeyspaceIds = new HashSet<>();
         for (Duration limit = FIRST_ATTEMPT_TIMEOUT; ; limit = LATER_ATTEMPT_TIMEOUT) {
             Duration timeout = Comparators.min(remainingTime, limit);
+            Stopwatch attemptTime = Stopwatch.createStarted(manager.getLockWaitTicker());
             try {
                 return BlockingTransactions.executeStatements(manager, IsolationLevel.SERIALIZABLE, transaction -> {
                     transaction.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(timeout));
@@ -124,7 +126,7 @@ public record CatalogTransactions(
                 });
             } catch (TransactionException failure) {
                 throwIfTableLockFailed(failure, lockedKeyspaceIds);
-                remainingTime = remainingTime.minus(timeout);
+                remainingTime = remainingTime.minus(Comparators.min(timeout, attemptTime.elapsed()));
                 if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT || remainingTime.isZero()) {
                     throw failure;
                 }

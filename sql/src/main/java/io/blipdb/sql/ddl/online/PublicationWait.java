@@ -16,13 +16,14 @@ final class PublicationWait {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
     private final CatalogTransactions transactions;
-    private final Stopwatch sinceFirstAttempt = Stopwatch.createUnstarted();
+    private final Stopwatch sinceFirstAttempt;
     private final Stopwatch sinceHeartbeat = Stopwatch.createStarted();
     private @Nullable RowLockWait rowLockWait;
     private boolean hasFailedAttempt;
 
     PublicationWait(CatalogTransactions transactions) {
         this.transactions = transactions;
+        sinceFirstAttempt = Stopwatch.createUnstarted(transactions.manager().getLockWaitTicker());
     }
 
     /**

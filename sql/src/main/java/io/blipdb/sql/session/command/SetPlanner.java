@@ -65,7 +65,8 @@ final class SetPlanner {
 
     /** As in MySQL, turning {@code read_only} on waits for the schema changes that are running. */
     private static void assignGlobalValues(Changes changes, CommandContext context) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        Stopwatch stopwatch =
+                Stopwatch.createStarted(context.getTransactionManager().getLockWaitTicker());
         while (true) {
             try {
                 context.getGlobalVariables().assignValues(changes.global(), context.getSession()::sleep);

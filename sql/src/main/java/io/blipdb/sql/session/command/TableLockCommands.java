@@ -153,7 +153,8 @@ final class TableLockCommands {
     private static void pinSnapshot(List<TableUse> reads, CommandContext context) {
         context.requireWorkerThread();
         context.getTableLocks().abandonLocks();
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        Stopwatch stopwatch =
+                Stopwatch.createStarted(context.getTransactionManager().getLockWaitTicker());
         while (!tryBeginSnapshot(reads, context)) {
             if (stopwatch.elapsed().compareTo(getTimeout(context)) >= 0) {
                 throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
@@ -197,12 +198,16 @@ final class TableLockCommands {
         }
     }
 
-    /** Waits until the new locks exclude on every node. If the statement fails meanwhile, it runs {@code lockRelease}. */
+    /** Waits until the new locks exclude on every node, for up to the timeout. If the statement fails meanwhile, it runs {@code lockRelease}. */
     private static void awaitMembers(CommandContext context, Runnable lockRelease) {
         TransactionManager manager = context.getTransactionManager();
+        Stopwatch stopwatch = Stopwatch.createStarted(manager.getLockWaitTicker());
         boolean isApplied = false;
         try {
             isApplied = CatalogPropagation.tryAwaitMembers(manager, interval -> {
+                if (stopwatch.elapsed().compareTo(getTimeout(context)) >= 0) {
+                    throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+                }
                 context.sleepInterruptibly(interval);
                 return manager.isPrimary();
             });

@@ -1,7 +1,5 @@
 package io.blipdb.sql.session.lock;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.LockMode;
@@ -10,14 +8,10 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Table;
-import io.blipdb.sql.error.ErrorCode;
-import io.blipdb.sql.error.SqlException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Makes one statement that locks tables wait for their row locks, whose holders may have acted outside the database. It
@@ -26,26 +20,16 @@ import java.util.function.Consumer;
 final class RowLockGuard {
     private final TransactionManager manager;
     private final boolean isGlobal;
-    private final Duration timeout;
-    private final Consumer<Duration> sleeper;
-    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private final LockWaitTimer timer;
 
     /** The keyspaces that the latest attempt has locked. */
     private Map<Integer, LockMode> modesByKeyspaceId = Map.of();
 
-    /**
-     * @param isGlobal whether it takes the global lock instead of locks on the tables
-     * @param sleeper throws if the statement is interrupted
-     */
-    RowLockGuard(TransactionManager manager, boolean isGlobal, Duration timeout, Consumer<Duration> sleeper) {
+    /** With {@code isGlobal} it takes the global lock instead of locks on the tables. */
+    RowLockGuard(TransactionManager manager, boolean isGlobal, LockWaitTimer timer) {
         this.manager = manager;
         this.isGlobal = isGlobal;
-        this.timeout = timeout;
-        this.sleeper = sleeper;
-    }
-
-    Duration getRemainingTime() {
-        return Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ZERO);
+        this.timer = timer;
     }
 
     /**
@@ -54,26 +38,18 @@ final class RowLockGuard {
      */
     boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
         modesByKeyspaceId = chooseLocks(uses, catalog);
-        boolean hasLocks = false;
         try (Transaction guard = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
-            guard.getStatementControl().updateLockPolicy(policy -> policy.withWaitTimeout(getRemainingTime()));
-            BlockingTransactions.executeStatement(
-                    guard,
-                    future -> BlockingTransactions.awaitInterruptibly(future, () -> sleeper.accept(Duration.ZERO)),
-                    _ -> {
-                        if (isGlobal) {
-                            guard.lockGlobally();
-                        } else {
-                            modesByKeyspaceId.forEach(guard::lockKeyspace);
-                        }
-                        return true;
-                    });
-            hasLocks = true;
+            LockWaitTimer.disableRowLockTimeout(guard);
+            BlockingTransactions.executeStatement(guard, step -> timer.awaitStep(guard, step), _ -> {
+                if (isGlobal) {
+                    guard.lockGlobally();
+                } else {
+                    modesByKeyspaceId.forEach(guard::lockKeyspace);
+                }
+                return true;
+            });
             return committer.getAsBoolean();
         } catch (TransactionException failure) {
-            if (failure.getReason() == TransactionException.Reason.LOCK_WAIT_TIMEOUT && !hasLocks) {
-                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
-            }
             return switch (failure.getReason()) {
                 case LOCK_WAIT_TIMEOUT, DEADLOCK, LOCK_LOST, CONFLICT -> false;
                 default -> throw failure;

@@ -83,21 +83,22 @@ public final class SessionLocks {
 
     private boolean pollLock(String name, Duration timeout, Consumer<Duration> sleeper) {
         List<String> names = List.of(name);
+        Stopwatch stopwatch = Stopwatch.createStarted();
         return acquireLocks(
                 names,
                 () -> service.tryAcquireLocksIf(
                         names, this, (transaction, _) -> !service.isHeldWithoutLocalClaim(transaction, name)),
                 () -> service.isProbablyFree(name),
-                timeout,
+                () -> !timeout.isNegative() && stopwatch.elapsed().compareTo(timeout) >= 0,
                 sleeper);
     }
 
-    /** Repeats {@code attempt} whenever {@code isWorthwhile}, which must send no message, until {@code timeout}. */
+    /** Repeats {@code attempt} whenever {@code isWorthwhile}, which must send no message, until {@code isExpired}. */
     boolean acquireLocks(
             List<String> names,
             BooleanSupplier attempt,
             BooleanSupplier isWorthwhile,
-            Duration timeout,
+            BooleanSupplier isExpired,
             Consumer<Duration> sleeper) {
         if (!memory.canHold((long) names.size() * HEAP_BYTES_PER_LOCK)) {
             throw new SqlException(
@@ -106,10 +107,9 @@ public final class SessionLocks {
                             .formatted(SessionMemory.PROCESS_LIMIT_BYTES >> 20));
         }
         service.getTransactionManager().checkLockAdmission();
-        Stopwatch stopwatch = Stopwatch.createStarted();
         while (!tryAcquireLocks(names, attempt)) {
             do {
-                if (!timeout.isNegative() && stopwatch.elapsed().compareTo(timeout) >= 0) {
+                if (isExpired.getAsBoolean()) {
                     return false;
                 }
                 sleeper.accept(Duration.ofMillis(choosePollIntervalMillis()));

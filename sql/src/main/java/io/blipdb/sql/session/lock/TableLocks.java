@@ -2,7 +2,6 @@ package io.blipdb.sql.session.lock;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
-import com.google.common.base.Stopwatch;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.Transaction;
@@ -75,10 +74,14 @@ public final class TableLocks {
             return true;
         }
         List<String> rowNames = uses.stream().map(this::getRowName).distinct().toList();
-        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ false, timeout, sleeper);
+        var timer = new LockWaitTimer(catalogs.manager(), timeout, sleeper);
+        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ false, timer);
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's global lock.
-            return (globalRow.hasLocks() || turn.awaitTurn(uses, timeout, sleeper))
+            if (!globalRow.hasLocks()) {
+                turn.awaitTurn(uses, timer);
+            }
+            return tryAwaitSupersededProcesses(timer, sleeper)
                     && rows.acquireLocks(
                             rowNames,
                             () -> service.tryAcquireLocks(
@@ -87,7 +90,7 @@ public final class TableLocks {
                                     rowWriter -> commitLocksAfterRowLocks(
                                             catalog -> omitDroppedTables(uses, catalog), guard, rowWriter)),
                             () -> areAvailable(uses, catalogs.cache().getLocalCatalog()),
-                            guard.getRemainingTime(),
+                            timer::isExpired,
                             sleeper);
         }
     }
@@ -153,9 +156,11 @@ public final class TableLocks {
     /** Stops the writes and schema changes of all sessions. Returns false after {@code timeout}. */
     public boolean acquireGlobalReadLock(Duration timeout, Consumer<Duration> sleeper) {
         List<String> rowNames = List.of(getRowName(new TableUse(ALL_TABLES, false)));
-        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ true, timeout, sleeper);
+        var timer = new LockWaitTimer(catalogs.manager(), timeout, sleeper);
+        var guard = new RowLockGuard(catalogs.manager(), /* isGlobal= */ true, timer);
         try (var turn = new TableLockTurn(catalogs.manager())) {
-            return turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timeout, sleeper)
+            turn.awaitTurn(List.of(new TableUse(ALL_TABLES, true)), timer);
+            return tryAwaitSupersededProcesses(timer, sleeper)
                     && globalRow.acquireLocks(
                             rowNames,
                             () -> service.tryAcquireLocks(
@@ -166,27 +171,27 @@ public final class TableLocks {
                                 Catalog catalog = catalogs.cache().getLocalCatalog();
                                 return areAvailable(listReads(catalog), catalog);
                             },
-                            guard.getRemainingTime(),
+                            timer::isExpired,
                             sleeper);
         }
     }
 
     /**
-     * Runs {@code creation} while new locks on {@code table} and new global read locks wait, which would make it repeat its
-     * query. Throws error 1205 if earlier waiters outlast {@code timeout}.
+     * Runs {@code definition} while new locks on {@code table}, new global read locks and other such calls for that table
+     * wait. Throws error 1205 if earlier waiters outlast {@code timeout}.
      */
     public void runBeforeNewLocks(
-            QualifiedName table, Duration timeout, Consumer<Duration> sleeper, Runnable creation) {
+            QualifiedName table, Duration timeout, Consumer<Duration> sleeper, Runnable definition) {
         TableUse globalUse = new TableUse(ALL_TABLES, false);
         List<TableUse> uses = catalogs.cache().getLocalCatalog().findTable(table) == null
                 ? List.of(globalUse)
                 : List.of(globalUse, new TableUse(table, true));
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's locks.
-            if (!hasLocks() && !hasGlobalReadLock() && !turn.awaitTurn(uses, timeout, sleeper)) {
-                throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
+            if (!hasLocks() && !hasGlobalReadLock()) {
+                turn.awaitTurn(uses, new LockWaitTimer(catalogs.manager(), timeout, sleeper));
             }
-            creation.run();
+            definition.run();
         }
     }
 
@@ -211,11 +216,11 @@ public final class TableLocks {
         List<String> rowNames = List.of(getRowName(use));
         BooleanSupplier attempt =
                 () -> service.tryAcquireLocks(rowNames, rows, rowWriter -> commitLockOfUnusedName(use, rowWriter));
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        var timer = new LockWaitTimer(catalogs.manager(), timeout, sleeper);
         while (!rows.holdsLock(getRowName(use))
-                && !rows.acquireLocks(rowNames, attempt, () -> true, Duration.ZERO, sleeper)
+                && !rows.acquireLocks(rowNames, attempt, () -> true, () -> true, sleeper)
                 && catalogs.cache().getLocalCatalog().findTable(use.table()) == null) {
-            if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+            if (timer.isExpired()) {
                 return false;
             }
             sleeper.accept(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
@@ -308,6 +313,17 @@ public final class TableLocks {
             hasOnlyLocalLocks = hasLocks;
             changeListener.run();
         }
+    }
+
+    /** Until they have ended, a new lock could not be granted, yet would exclude other sessions. Returns false after the timeout. */
+    private boolean tryAwaitSupersededProcesses(LockWaitTimer timer, Consumer<Duration> sleeper) {
+        while (catalogs.manager().hasSupersededProcess() && catalogs.manager().isPrimary()) {
+            if (timer.isExpired()) {
+                return false;
+            }
+            sleeper.accept(Duration.ofMillis(SessionLocks.choosePollIntervalMillis()));
+        }
+        return true;
     }
 
     private boolean commitLocksAfterRowLocks(

@@ -78,7 +78,7 @@ public final class MigrationGate {
                 .value();
         Duration timeout = Duration.ofSeconds((Long) Objects.requireNonNull(timeoutSeconds));
         statement.requireWorkerThread();
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        Stopwatch stopwatch = Stopwatch.createStarted(manager.getLockWaitTicker());
         while (isStillBlocked()) {
             for (Table table : blockingTables) {
                 MigrationFailure failure = OutdatedValues.findFailure(table);
