@@ -17,6 +17,19 @@ alarm. It would give all nodes the same answer, but the answer never affects a v
 | It never does, while a quorum has room | A client can end the member with the smallest disk. Equal disks also fill at slightly different times. |
 | Chosen: it does if the store takes a third of its volume, or the rest are no quorum | The third is a judgement. A member whose volume others filled still exits. |
 
+Since 0.5.0 [one member leaves](bugs/one-full-disk-stops-all-inserts.md) if the others have a tenth of their volumes left. These ways to leave were considered, and only the last was built:
+
+| How | Fault |
+|---|---|
+| It exits with `ENOSPC` | It needs a supervisor to return, and each start fills the disk again. |
+| It leaves the view, as for a shutdown | Routed transactions lose their row locks, and it would still receive the log. |
+| Chosen: it drops all messages but the resource reports | Its direct clients wait for the eviction. The sequencer's failure is noticed by heartbeats, since its links stay up. |
+
+The headroom of equal disks differs by their backlog, which can exceed a tenth. The others' store plus free space must therefore also be larger, or a bulk load would cost a member.
+
+For [old snapshots](bugs/dropped-table-under-snapshot-stops-updates.md), revoking them inside the store would also have covered running statements. But every uncached read would have needed a reference count, and
+the binary log and schema changes an exemption. The session's event loop owns its snapshot, so it releases it without either.
+
 Every `UPDATE` is refused, also one that does not grow its row, because its new versions take space until they are compacted. Deletions have
 [a limit of their own](bugs/delete-on-full-disk-stops-cluster.md). Catalog edits are refused if they add a definition. Named locks and id counters are not.
 

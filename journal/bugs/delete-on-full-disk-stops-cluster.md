@@ -26,7 +26,7 @@ A first attempt limited deletions by the free space alone. No node exited, but r
 
 **Cost.** With those keys, volumes of 500 MiB took 180,000 rows instead of about 250,000. Three nodes then deleted all of them in 23 s (one run).
 
-**Limits.** [An old snapshot still stops deletions](old-snapshot-limits-deletions-on-full-disk.md).
+**Limits.** [An old snapshot still stopped deletions](old-snapshot-limits-deletions-on-full-disk.md), which was fixed later.
 [A flush of long keys](flush-of-long-keys-stops-full-node.md) or [a lack of inodes](inode-exhaustion-stops-node.md) could still end a node, and were fixed later.
 A reservation lasts 2 s and is known only to its node, so many large transactions that commit together can exceed the space, as inserts can.
 That follows from the code and was not reproduced.

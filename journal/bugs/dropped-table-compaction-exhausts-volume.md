@@ -12,6 +12,4 @@ A smaller table, as in a `TRUNCATE` during a dump, changes nothing.
 
 **Cost.** Until the earlier transactions end, that node compacts nothing, so its reads slow down and its headroom shrinks under writes. Before, the job ran and was aborted.
 
-**Open.** An independent test of this fix dropped 460 MB of 4 KB rows with 317 MiB free. After 16 s of updates to a table of 8 MB, writes got 1114 until the earlier transaction ended. Before the fix, the same run had no error.
-The fix stays, since an exhausted volume can end the node. Not tried: turning compactions off only if 1,024 of the dropped rows exceed half the margin.
-`DroppedTableSpaceTest.smallTableIsUpdatedWhileASnapshotKeepsALargeDroppedOne` is expected to fail.
+That cost [stopped updates](dropped-table-under-snapshot-stops-updates.md), which was fixed later.

@@ -1,12 +1,14 @@
-# An old snapshot limits deletions on a full disk (open)
+# An old snapshot limited deletions on a full disk
 
-**Found by** the tests of [the fix for deletions on a full disk](delete-on-full-disk-stops-cluster.md). Before it, the node exited instead.
+**Found by** the tests of [the fix for deletions on a full disk](delete-on-full-disk-stops-cluster.md), as `old_snapshot_limits_deletions_on_full_disk`. Before that fix, the node exited instead.
 
-**Symptom.** While an earlier transaction is open, deletions on a full disk wait and get 1114. Of eight sessions that deleted with overlapping scans,
-six got 1205 after 50 s, and the holder of the locks then went on. A single transaction that writes more than a third of the free space is refused too.
+**Symptom.** While an earlier transaction was open, deletions on a full disk waited and got 1114. Of eight sessions that deleted with overlapping scans, six got 1205 after 50 s.
 
-**Cause.** The disk must hold both the rows that the snapshot reads and the record of their deletion. A statement that waits for a lock also keeps its snapshot.
+**Cause.** The disk had to hold both the rows that the snapshot reads and the record of their deletion. A statement that waited for a lock also kept its snapshot.
 
-**Open.** For an open transaction, only ending it makes room. An autocommit statement could release its snapshot while it waits for a lock; that was not tried.
+**Fix.** A node [releases such snapshots](dropped-table-under-snapshot-stops-updates.md) once a statement waits for its space, also those of waiting statements. That replaced the restart of a waiting deletion every 2 s.
+The time in which the member frees space no longer counts toward `innodb_lock_wait_timeout`.
 
-**Test.** `FullVolumeTest.allRowsAreDeletedBesideAnOldTransaction`.
+**Test.** `FullVolumeTest.allRowsAreDeletedBesideAnOldTransaction` and `SnapshotExpiryTest`.
+
+**Limit.** One transaction that writes more than a third of the free space still does not fit.

@@ -1,8 +1,16 @@
-# One full disk stops the inserts of all members
+# One full disk stopped the inserts of all members
 
-**Found in** the project's own records. Still open, and no change was attempted. When the store outgrows the smallest volume, every node answers 1114, although the others are a quorum with room.
+**Found in** the project's own records, as `one_full_disk_stops_all_inserts`. When the store outgrew the smallest volume, every node answered 1114, although the others were a quorum with room.
 
-**Why it stays.** Every member stores all data, so an accepted insert either fits on that member or ends it. Going on would let any client with `INSERT` remove a member for good, and with equal disks the rest would be full
-moments later, with no redundancy left for the deletions. [The design](../disk-space.md) chose the error, which names the member and ends by itself. An operator who prefers the other outcome stops that member.
+**Cause.** By [design](../disk-space.md) the smallest disk was the limit, since the only alternative was to let that member exit with `ENOSPC`.
 
-**Test.** `ResourceKnownIssuesTest.majorityWithFreeSpaceKeepsInserting` is expected to fail. `DiskSpaceTest` requires the present behavior in the same situation, so a fix has to replace it.
+**Fix.** `FullMemberPolicy`. Writes ignore one member's disk while all others report that they are primary and have a tenth of their volume as headroom, and are a quorum. Once full, that member drops every
+group message but the resource reports. To the protocol this is a partition, so it acknowledges nothing that it lacks, and no new state needed a proof. The reports tell it when to return.
+
+**Test.** `FullMemberTest`, `DiskShortageTest` and `SimulatedWriteLimitTest`. `DiskSpaceTest` required the old behavior, and now has two small disks of three.
+
+On real processes, with 950 MB for one member: 550 MB of inserts and 8,904 routed transactions had no error, and the slowest took 1.9 s with everything on two cores. After `kill -9` of a second member the full one returned,
+reads worked and an insert got 1114. It left again, stayed out after a restart, and was ready 3 s after it had got space, 200 MB behind, with the same checksum.
+
+**Cost.** The cluster tolerates one fault fewer while the member is out, and a client with `INSERT` can cause that. The member's direct clients wait for `eviction_timeout`, as in a partition.
+Deleting data brings it back only if it can store its backlog up to the deletion.

@@ -83,6 +83,12 @@ public interface Group {
      */
     default void accuseMembers(long memberMask) {}
 
+    /**
+     * While {@code isIsolated}, this member exchanges only messages of {@link Channel#RESOURCES} with the others, as if the network
+     * lost all others. It therefore receives and acknowledges no further entry.
+     */
+    default void setIsolated(boolean isIsolated) {}
+
     /** Hands over the sequencer role and leaves the view before a shutdown. Completes within a few seconds. */
     CompletableFuture<Void> leave();
 

@@ -176,6 +176,7 @@ final class Connection implements LoginQueue.PendingLogin {
     void checkTimeouts() {
         timeouts.countSecond();
         session.checkWorkerTimeout();
+        session.checkSnapshotExpiry();
     }
 
     /** Returns the sequence id with which the response to the latest payload starts. */

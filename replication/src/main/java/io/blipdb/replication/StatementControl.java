@@ -132,6 +132,15 @@ public interface StatementControl {
 
     boolean isSnapshotPinned();
 
+    /** Returns whether the snapshot keeps deleted or overwritten data on the disk. Any thread may call it. */
+    boolean retainsReplacedData();
+
+    /**
+     * Releases the snapshot, between two statements or while one waits without a thread. The transaction keeps its writes and
+     * locks. Until its snapshot moves, a read of it fails with {@link TransactionException#createSnapshotExpiry}.
+     */
+    void expireSnapshot();
+
     /** Returns whether a recent edit of the catalog, such as a lock on a table that it has written, will fail its commit. */
     boolean isFenced();
 

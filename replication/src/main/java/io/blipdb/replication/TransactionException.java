@@ -32,6 +32,8 @@ public final class TransactionException extends RuntimeException {
 
     public static final int UNKNOWN_KEYSPACE_ID = -1;
 
+    private static final String EXPIRED_SNAPSHOT_MESSAGE = "The transaction's snapshot was released to free disk space";
+
     private final Reason reason;
     private final int keyspaceId;
 
@@ -43,6 +45,15 @@ public final class TransactionException extends RuntimeException {
         super(message, null, false, false);
         this.reason = reason;
         this.keyspaceId = keyspaceId;
+    }
+
+    /** Returns the CONFLICT of a read after {@link StatementControl#expireSnapshot}. */
+    public static TransactionException createSnapshotExpiry() {
+        return new TransactionException(Reason.CONFLICT, EXPIRED_SNAPSHOT_MESSAGE);
+    }
+
+    public boolean isSnapshotExpiry() {
+        return EXPIRED_SNAPSHOT_MESSAGE.equals(getMessage());
     }
 
     public Reason getReason() {

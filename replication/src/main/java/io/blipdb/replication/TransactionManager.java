@@ -42,6 +42,9 @@ public interface TransactionManager {
 
     int getLocalMemberId();
 
+    /** Returns whether writes wait for disk space of this node, which {@link StatementControl#expireSnapshot} may free. */
+    boolean needsSnapshotExpiry();
+
     /** Fails with DISK_FULL while the log has no space for the entries of new locks. */
     void checkLockAdmission();
 

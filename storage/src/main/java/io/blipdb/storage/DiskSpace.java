@@ -8,6 +8,8 @@ package io.blipdb.storage;
  * @param recoveryPointBytes what each flush writes besides its data; it grows with the length of recently written keys
  * @param unflushedBytes what the flushes of the write buffers will write
  * @param unreclaimedBytes the growth of the store on a full volume, since its deleted data was last freed
+ * @param isCompactable whether compaction is freeing space, or would start to for a write that waits
+ * @param isRetainedBySnapshot whether an open snapshot keeps data that has since been deleted or overwritten
  */
 public record DiskSpace(
         long volumeBytes,
@@ -17,6 +19,8 @@ public record DiskSpace(
         long recoveryPointBytes,
         long unflushedBytes,
         long unreclaimedBytes,
+        boolean isCompactable,
+        boolean isRetainedBySnapshot,
         State state) {
     public enum State {
         AMPLE,
@@ -36,7 +40,7 @@ public record DiskSpace(
     private static final int PENDING_FLUSH_COUNT = 3;
 
     public DiskSpace(long volumeBytes, long storeBytes, long freeBytes, long compactionBytes, State state) {
-        this(volumeBytes, storeBytes, freeBytes, compactionBytes, 0, 0, 0, state);
+        this(volumeBytes, storeBytes, freeBytes, compactionBytes, 0, 0, 0, false, false, state);
     }
 
     /** Returns the space for what is accepted but not yet in the store: write buffers, their log, and deletions. */
@@ -72,6 +76,8 @@ public record DiskSpace(
                 recoveryPointBytes,
                 unflushedBytes + sizeBytes,
                 unreclaimedBytes,
+                isCompactable,
+                isRetainedBySnapshot,
                 state);
     }
 
@@ -99,6 +105,8 @@ public record DiskSpace(
                 recoveryPointBytes,
                 unflushedBytes,
                 unreclaimedBytes,
+                isCompactable,
+                isRetainedBySnapshot,
                 nextState);
     }
 }

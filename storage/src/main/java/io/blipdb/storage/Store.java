@@ -85,6 +85,9 @@ public interface Store extends AutoCloseable {
     /** While {@code isDeferred}, paced flushes and compactions wait, as far as memory, free space and their backlog allow. */
     default void setBackgroundWorkDeferred(boolean isDeferred) {}
 
+    /** While {@code isAwaited}, writes wait for disk space, so the store compacts whatever may free some. Thread-safe. */
+    default void setSpaceAwaited(boolean isAwaited) {}
+
     /** Returns the seqno of the latest completed flush. Throws {@link StorageException} if a flush has failed. */
     long getDurableSeqno();
 

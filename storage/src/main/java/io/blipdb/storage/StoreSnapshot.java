@@ -12,6 +12,11 @@ public interface StoreSnapshot extends AutoCloseable {
     /** Opens a cursor from {@code from} (inclusive) to {@code to} (exclusive). */
     StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly);
 
+    /** Returns whether this open snapshot occupies the disk with data that has since been deleted or overwritten. */
+    default boolean retainsReplacedData() {
+        return false;
+    }
+
     @Override
     void close();
 }

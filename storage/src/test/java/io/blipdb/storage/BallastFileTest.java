@@ -36,8 +36,8 @@ class BallastFileTest {
     private Path adjustBallast(long recoveryPointMib, long headroomMib) {
         long freeBytes = (headroomMib + 32 + 3 * recoveryPointMib) * MIB;
         new BallastFile(directory)
-                .adjustTo(
-                        new DiskSpace(128 * MIB, 0, freeBytes, 0, recoveryPointMib * MIB, 0, 0, DiskSpace.State.AMPLE));
+                .adjustTo(new DiskSpace(
+                        128 * MIB, 0, freeBytes, 0, recoveryPointMib * MIB, 0, 0, false, false, DiskSpace.State.AMPLE));
         return directory.resolve("ballast");
     }
 }

@@ -28,6 +28,7 @@ final class MessageDispatcher {
         if (frame == null
                 || senderId == context.config().localId()
                 || !components.isIncarnationDurable()
+                || !context.messenger().passesIsolation(frame.message())
                 || !context.messenger().getReleaseFilter().admitMessage(senderId, frame.message())
                 || !components.clusterIdGuard.admitFrame(senderId, frame)) {
             return;

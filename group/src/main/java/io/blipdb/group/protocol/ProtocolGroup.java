@@ -253,6 +253,11 @@ public final class ProtocolGroup implements Group, HostedProtocol {
         }
     }
 
+    @Override
+    public void setIsolated(boolean isIsolated) {
+        coreThread.execute(() -> getComponents().context.messenger().setIsolated(isIsolated));
+    }
+
     /** Takes the operator's word that the local disk was not rolled back, so that its vote counts fully. */
     public CompletableFuture<Void> confirmDisk() {
         return CompletableFuture.runAsync(() -> getComponents().diskConfirmation.confirmByOperator(), coreThread);

@@ -26,6 +26,9 @@ final class WaitingReasons {
         if (components.departure.isLeaving()) {
             return "shutting down";
         }
+        if (context.messenger().isIsolated()) {
+            return "waiting for disk space, because the data has outgrown this member's disk";
+        }
         if (components.deliverer.isSuspended() || !context.replica().isMembershipKnown()) {
             return "waiting for a full copy, because no reachable log holds the entries after seqno "
                     + components.deliverer.getAppliedSeqno();

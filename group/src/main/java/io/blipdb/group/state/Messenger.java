@@ -23,6 +23,7 @@ public final class Messenger {
     private final LearnerPeers learners;
     private final ReleaseFilter releaseFilter;
     private final Deque<Message> localMessages = new ArrayDeque<>();
+    private boolean isIsolated;
 
     Messenger(Transport transport, Replica replica, Peers peers, LearnerPeers learners) {
         this.learners = learners;
@@ -36,12 +37,26 @@ public final class Messenger {
         return releaseFilter;
     }
 
+    /** See {@link io.blipdb.group.Group#setIsolated}. */
+    public void setIsolated(boolean isIsolated) {
+        this.isIsolated = isIsolated;
+    }
+
+    public boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /** Returns whether {@code message} may be sent to another member, or received from one. */
+    public boolean passesIsolation(Message message) {
+        return !isIsolated || (message instanceof Message.Direct direct && direct.channel() == Channel.RESOURCES);
+    }
+
     public void sendMessage(int memberId, Message message) {
         if (Member.isLearnerId(memberId)) {
             sendToLearner(new LearnerMessage.Relayed(peers.getLocal().getId(), memberId, message), true);
         } else if (peers.getPeer(memberId).isLocal()) {
             localMessages.add(message);
-        } else if (releaseFilter.isAdmitted(memberId)) {
+        } else if (releaseFilter.isAdmitted(memberId) && passesIsolation(message)) {
             transport.send(memberId, classifyMessage(message), encodeMessage(message));
         }
     }
@@ -68,7 +83,10 @@ public final class Messenger {
         for (Peer peer : peers.getRemotes()) {
             memberMask |= filter.test(peer) ? 1L << peer.getId() : 0;
         }
-        transport.multicast(releaseFilter.filterMembers(memberMask), classifyMessage(message), encodeMessage(message));
+        if (passesIsolation(message)) {
+            transport.multicast(
+                    releaseFilter.filterMembers(memberMask), classifyMessage(message), encodeMessage(message));
+        }
     }
 
     public byte[] encodeMessage(Message message) {
@@ -80,7 +98,9 @@ public final class Messenger {
     }
 
     public void sendBulkFrame(long memberMask, byte[] frame) {
-        transport.multicast(releaseFilter.filterMembers(memberMask), TrafficClass.BULK, frame);
+        if (!isIsolated) {
+            transport.multicast(releaseFilter.filterMembers(memberMask), TrafficClass.BULK, frame);
+        }
     }
 
     public boolean isWritable(int memberId) {

@@ -232,6 +232,7 @@ public final class ReplicaCore {
             drainedMembers.onTick();
             store.setBackgroundWorkDeferred(blips.detectBlip());
             services.resources().onTick(fullCopies.isReceiving());
+            store.setSpaceAwaited(services.resources().isLocalSpaceAwaited());
             if (appliedState.isPrimary()) {
                 quorumLease.renewIfDue();
             } else {

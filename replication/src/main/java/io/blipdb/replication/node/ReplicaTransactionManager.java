@@ -77,6 +77,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean needsSnapshotExpiry() {
+        return services.resources().isLocalSpaceAwaited();
+    }
+
+    @Override
     public void checkLockAdmission() {
         services.locks().checkAdmission();
     }

@@ -1,6 +1,9 @@
 package io.blipdb.replication.resource;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import io.blipdb.group.Channel;
 import io.blipdb.group.Group;
 import io.blipdb.group.GroupStatus;
@@ -33,12 +36,15 @@ public final class ClusterResources {
 
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A member whose last report is older than this counts as unreachable. */
+    private static final long MAX_REPORT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     /** Assumed for a member that has been down since all the others started. */
     private static final long UNKNOWN_HEAP_BYTES = 768L << 20;
 
     private static final Limit NO_LIMIT = new Limit("this node", DiskSpace.UNLIMITED.freeBytes());
 
-    private record MemberDisk(int memberId, Limit limit, boolean isVolumeUsedByStore) {}
+    private record MemberLimit(int memberId, Limit limit, ResourceReport report) {}
 
     private final Group group;
     private final Supplier<DiskSpace> localSpace;
@@ -46,7 +52,16 @@ public final class ClusterResources {
     private final Ticker ticker;
     private final Map<Integer, ResourceReport> reports = new HashMap<>();
     private final Map<Integer, Long> heapBytesByMember = new TreeMap<>();
-    private final DeletionAdmission deletionAdmission;
+    private final Map<Integer, Long> reportNanosByMember = new HashMap<>();
+    private final SpaceAdmission additionAdmission;
+    private final SpaceAdmission deletionAdmission;
+    private final ReclamationTracker reclamation;
+    private boolean isIsolated;
+
+    /** Whether this member has returned from its isolation, and has not caught up yet. */
+    private boolean isCatchingUp;
+
+    private volatile boolean isLocalSpaceAwaited;
     private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
     private long lastReportNanos;
     private volatile WriteLimits limits;
@@ -57,18 +72,31 @@ public final class ClusterResources {
         this.localSpace = localSpace;
         this.localHeapBytes = localHeapBytes;
         this.ticker = ticker;
-        deletionAdmission = new DeletionAdmission(NO_LIMIT, ticker);
+        additionAdmission =
+                new SpaceAdmission(WriteLimits.DISK_COPY_COUNT, WriteLimits::createDiskFullError, NO_LIMIT, ticker);
+        deletionAdmission =
+                new SpaceAdmission(WriteLimits.DELETION_COPY_COUNT, WriteLimits::createDeletionError, NO_LIMIT, ticker);
+        reclamation = new ReclamationTracker(ticker.read());
         lastReportNanos = ticker.read() - REPORT_INTERVAL_NANOS;
         heapBytesByMember.put(group.getLocalMemberId(), localHeapBytes);
-        limits = new WriteLimits(NO_LIMIT, new Limit("this node", localHeapBytes), 1, null);
+        limits = new WriteLimits(NO_LIMIT, NO_LIMIT, new Limit("this node", localHeapBytes), 1, null);
     }
 
     public WriteLimits getLimits() {
         return limits;
     }
 
-    public DeletionAdmission getDeletionAdmission() {
+    public SpaceAdmission getAdditionAdmission() {
+        return additionAdmission;
+    }
+
+    public SpaceAdmission getDeletionAdmission() {
         return deletionAdmission;
+    }
+
+    /** Returns whether this node must free disk space, for a waiting statement of any node or in order to return. */
+    public boolean isLocalSpaceAwaited() {
+        return isLocalSpaceAwaited;
     }
 
     /** Makes writes and deletions of rows fail with {@code message}, as on a full disk, until it is null again. */
@@ -87,27 +115,85 @@ public final class ClusterResources {
         logStateChange(space);
         lastReportNanos = ticker.read();
         reportedSpace = space;
+        GroupStatus status = group.getStatus();
         var report = new ResourceReport(
                 space.isFull() ? 0 : space.getHeadroomBytes(),
                 !isReceivingCopy && space.storeBytes() >= space.volumeBytes() / 3,
                 heapBytesByMember,
-                space.getDeletionBytes());
-        reports.put(group.getLocalMemberId(), report);
+                space.getDeletionBytes(),
+                new MemberDisk(
+                        space.volumeBytes(),
+                        space.storeBytes() + space.unflushedBytes(),
+                        space.storeBytes() + space.freeBytes(),
+                        status.primary() && !isIsolated,
+                        reclamation.detectReclamation(space, isLocalSpaceAwaited, lastReportNanos),
+                        additionAdmission.getAwaitedBytes(),
+                        deletionAdmission.getAwaitedBytes()));
+        recordReport(group.getLocalMemberId(), report);
+        Map<Integer, ResourceReport> recentReports = getRecentReports();
+        if (!Member.isLearnerId(group.getLocalMemberId())) {
+            updateIsolation(
+                    FullMemberPolicy.create(group.getLocalMemberId(), report, status, recentReports),
+                    space,
+                    isReceivingCopy);
+        }
+        isLocalSpaceAwaited = isIsolated
+                || recentReports.values().stream()
+                        .anyMatch(other -> other.disk().awaitedHeadroomBytes() > report.headroomBytes()
+                                || other.disk().awaitedDeletionBytes() > report.deletionBytes());
+        sendReport(report, status, recentReports);
+        updateLimits();
+    }
+
+    /** A replica obeys the members' limits, and imposes none, so it reports only its waiting statements. */
+    private void sendReport(ResourceReport report, GroupStatus status, Map<Integer, ResourceReport> recentReports) {
+        if (Member.isLearnerId(group.getLocalMemberId())
+                && report.disk().awaitedHeadroomBytes() + report.disk().awaitedDeletionBytes() == 0) {
+            return;
+        }
         byte[] payload = report.encode();
-        // A replica obeys the members' limits, and imposes none.
-        for (MemberStatus status : group.getStatus().listAllNodes()) {
-            if (status.member().id() != group.getLocalMemberId()
-                    && status.reachable()
-                    && !Member.isLearnerId(group.getLocalMemberId())) {
-                group.send(status.member().id(), Channel.RESOURCES, payload);
+        for (MemberStatus node : status.listAllNodes()) {
+            int nodeId = node.member().id();
+            ResourceReport received = recentReports.get(nodeId);
+            // An isolated member is unreachable, but exchanges reports.
+            boolean mayBeIsolated = received != null && !received.disk().isPrimary();
+            if (nodeId != group.getLocalMemberId() && (node.reachable() || isIsolated || mayBeIsolated)) {
+                group.send(nodeId, Channel.RESOURCES, payload);
             }
         }
-        updateLimits();
+    }
+
+    private void updateIsolation(FullMemberPolicy policy, DiskSpace space, boolean isReceivingCopy) {
+        isCatchingUp &= !group.getStatus().primary();
+        if (isIsolated ? !policy.mayReturn(space) : isReceivingCopy || !policy.mustLeave(space, isCatchingUp)) {
+            return;
+        }
+        isIsolated = !isIsolated;
+        isCatchingUp = !isIsolated;
+        group.setIsolated(isIsolated);
+        if (isIsolated) {
+            LOGGER.error(
+                    "Leaving the cluster, because the data has outgrown this member's disk. Add disk space to rejoin");
+        } else {
+            LOGGER.info("Rejoining the cluster with {} MiB of free disk space", space.freeBytes() >> 20);
+        }
+    }
+
+    private void recordReport(int senderId, ResourceReport report) {
+        reports.put(senderId, report);
+        reportNanosByMember.put(senderId, ticker.read());
+    }
+
+    private Map<Integer, ResourceReport> getRecentReports() {
+        long nowNanos = ticker.read();
+        return Maps.filterKeys(
+                reports,
+                memberId -> nowNanos - requireNonNull(reportNanosByMember.get(memberId)) < MAX_REPORT_AGE_NANOS);
     }
 
     public void handleReport(int senderId, byte[] payload) {
         ResourceReport report = ResourceReport.decode(payload);
-        reports.put(senderId, report);
+        recordReport(senderId, report);
         // A member's own word replaces what is known. Another's only fills in for a member that is down.
         report.heapBytesByMember()
                 .forEach((memberId, heapBytes) -> heapBytesByMember.merge(
@@ -123,13 +209,15 @@ public final class ClusterResources {
                 .orElse(limits.heap());
         limits = new WriteLimits(
                 findDiskLimit(status, ResourceReport::headroomBytes),
+                findDiskLimit(status, ResourceReport::deletionBytes),
                 smallestHeap,
                 status.listAllMembers().size()
                         + (int) status.view().memberIds().stream()
                                 .filter(Member::isLearnerId)
                                 .count(),
                 writeRefusal);
-        deletionAdmission.setLimit(findDiskLimit(status, ResourceReport::deletionBytes));
+        additionAdmission.setLimit(limits.disk());
+        deletionAdmission.setLimit(limits.deletions());
         deletionAdmission.setRefusal(limits.refusal());
     }
 
@@ -144,10 +232,10 @@ public final class ClusterResources {
 
     /**
      * Returns the least {@code space} of the running members. It passes over a volume that other files have filled, as over
-     * any failed disk, as long as the remaining voters are a quorum.
+     * any failed disk, as long as the remaining voters are a quorum, and over the member that {@link FullMemberPolicy} gives up.
      */
     private Limit findDiskLimit(GroupStatus status, ToLongFunction<ResourceReport> space) {
-        List<MemberDisk> disks = new ArrayList<>();
+        List<MemberLimit> disks = new ArrayList<>();
         Set<Integer> remainingIds = new HashSet<>();
         for (MemberStatus member : status.listAllMembers()) {
             int memberId = member.member().id();
@@ -155,15 +243,21 @@ public final class ClusterResources {
                 remainingIds.add(memberId);
                 ResourceReport report = reports.get(memberId);
                 if (report != null) {
-                    var limit = new Limit(member.member().name(), space.applyAsLong(report));
-                    disks.add(new MemberDisk(memberId, limit, report.isVolumeUsedByStore()));
+                    var limit = new Limit(
+                            member.member().name(),
+                            space.applyAsLong(report),
+                            report.disk().isReclaiming() && status.primary());
+                    disks.add(new MemberLimit(memberId, limit, report));
                 }
             }
         }
         disks.sort(Comparator.comparingLong(disk -> disk.limit().sizeBytes()));
-        for (MemberDisk disk : disks) {
+        for (MemberLimit disk : disks) {
             remainingIds.remove(disk.memberId());
-            if (disk.isVolumeUsedByStore() || !status.quorumRule().test(remainingIds)) {
+            if (!status.quorumRule().test(remainingIds)
+                    || (disk.report().isVolumeUsedByStore()
+                            && !FullMemberPolicy.create(disk.memberId(), disk.report(), status, getRecentReports())
+                                    .isDiskIgnored())) {
                 return disk.limit();
             }
         }

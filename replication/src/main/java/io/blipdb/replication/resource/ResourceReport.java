@@ -14,7 +14,11 @@ import java.util.TreeMap;
  * @param deletionBytes the disk space that deletions may take
  */
 record ResourceReport(
-        long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember, long deletionBytes) {
+        long headroomBytes,
+        boolean isVolumeUsedByStore,
+        Map<Integer, Long> heapBytesByMember,
+        long deletionBytes,
+        MemberDisk disk) {
     private static final int FORMAT_VERSION = 1;
 
     byte[] encode() {
@@ -24,6 +28,7 @@ record ResourceReport(
                 heapBytesByMember.entrySet(),
                 entry -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
         writer.writeVarint(deletionBytes);
+        disk.writeTo(writer);
         return writer.toByteArray();
     }
 
@@ -37,6 +42,7 @@ record ResourceReport(
             heapBytesByMember.put(reader.readVarintAsInt(), reader.readVarint());
         }
         long deletionBytes = reader.readVarint();
-        return new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, deletionBytes);
+        MemberDisk disk = reader.hasRemaining() ? MemberDisk.readFrom(reader) : MemberDisk.UNKNOWN;
+        return new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, deletionBytes, disk);
     }
 }

@@ -37,6 +37,11 @@ public final class SharedSnapshot implements AutoCloseable {
         return new SharedSnapshot(contents, contentsReferenceCount, nextSeqno, catalogVersion, nextClusterVersion);
     }
 
+    /** Returns a snapshot at the same seqno that retains no data. The conflict window can still validate accesses against it. */
+    public SharedSnapshot createExpiredCopy() {
+        return new SharedSnapshot(new ExpiredContents(), seqno, catalogVersion, clusterVersion);
+    }
+
     public StoreSnapshot getContents() {
         return contents;
     }

@@ -287,7 +287,7 @@ public final class ReplicatedTransaction implements Transaction {
 
     @Override
     public void requireDiskSpace(byte[] key) {
-        services.resources().getLimits().checkDiskSpace(getData().getTable().getEncodedBytes());
+        getData().requireDiskSpace();
         addsData = true;
     }
 

@@ -176,7 +176,7 @@ final class TransactionCommit implements CommitRequest {
         WriteLimits limits = services.resources().getLimits();
         limits.checkWritesetSize(writeset.payload().length, accesses.size());
         if (addsData) {
-            limits.checkDiskSpace(writeset.payload().length);
+            limits.checkCommitSpace(writeset.payload().length);
         }
         return writeset;
     }

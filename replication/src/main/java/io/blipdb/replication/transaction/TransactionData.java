@@ -25,6 +25,7 @@ import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.metrics.Counter;
+import io.blipdb.replication.resource.ClusterResources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * and then adds the pending lock, records the access and finds the value through that entry.
  */
 final class TransactionData {
+    private static final long NO_WRITE = Long.MAX_VALUE;
+
     private final TransactionServices services;
     private final TransactionSettings settings;
     private final TransactionSnapshot snapshot;
@@ -60,8 +63,11 @@ final class TransactionData {
 
     private @Nullable CompletableFuture<@Nullable Void> lastAdvance;
 
-    /** Null unless the current statement has deleted a row. */
-    private @Nullable DeletionWait deletionWait;
+    /** The size of the writes before the current statement's first deletion of a row, or {@link #NO_WRITE}. */
+    private long bytesBeforeDeletion = NO_WRITE;
+
+    /** The size of the writes before the current statement first added data, or {@link #NO_WRITE}. */
+    private long bytesBeforeAddition = NO_WRITE;
 
     TransactionData(
             TransactionServices services,
@@ -276,13 +282,17 @@ final class TransactionData {
 
     /** Locks {@code key} and writes it, or deletes it if {@code value} is null. */
     void writeKey(byte[] key, byte @Nullable [] value, long changedColumnMask) {
-        if (value == null && deletionWait == null && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
-            deletionWait = new DeletionWait(
-                    services.resources().getDeletionAdmission(),
-                    settings,
-                    getTable().getEncodedBytes());
+        if (value == null && Keys.getKeyspaceId(key) >= Keys.FIRST_USER_KEYSPACE_ID) {
+            bytesBeforeDeletion = Math.min(bytesBeforeDeletion, getTable().getEncodedBytes());
         }
         lockAndWrite(getTable().getEntry(key), AccessKind.WRITE, changedColumnMask, value, null);
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#requireDiskSpace}. */
+    void requireDiskSpace() {
+        long encodedBytes = getTable().getEncodedBytes();
+        services.resources().getLimits().checkDiskSpace(encodedBytes);
+        bytesBeforeAddition = Math.min(bytesBeforeAddition, encodedBytes);
     }
 
     boolean insertKey(byte[] key, byte[] value) {
@@ -391,7 +401,8 @@ final class TransactionData {
         }
         getTable().endStatement();
         undoneInserts.clearInserts();
-        deletionWait = null;
+        bytesBeforeDeletion = NO_WRITE;
+        bytesBeforeAddition = NO_WRITE;
     }
 
     /** Starts a statement other than the first. */
@@ -399,7 +410,7 @@ final class TransactionData {
         locks = new StatementLocks(this, false, takesSnapshot);
     }
 
-    /** See {@link io.blipdb.replication.StatementControl#acquireLocksAndValidate}. It includes the disk space of deletions. */
+    /** See {@link io.blipdb.replication.StatementControl#acquireLocksAndValidate}. It includes the wait for disk space. */
     CompletableFuture<@Nullable Void> acquireLocksAndValidate() {
         if (reservations != null) {
             reservations.releaseUnusedLocks();
@@ -408,13 +419,22 @@ final class TransactionData {
                 getPolicy().allowsChaining() && getChainedStatement().tryConfirmExecution()
                         ? ReplicatedTransaction.COMPLETED
                         : locks.acquireLocks(false);
-        DeletionWait wait = deletionWait;
-        if (wait == null) {
-            return acquisition;
-        }
+        ClusterResources resources = services.resources();
         long encodedBytes = getTable().getEncodedBytes();
-        boolean isRestartable = locks.getRestarts().isAllowed();
-        return snapshot.continueAfter(acquisition, () -> wait.awaitSpace(encodedBytes, isRestartable));
+        long deletedBytes = encodedBytes - bytesBeforeDeletion;
+        long addedBytes = encodedBytes - bytesBeforeAddition;
+        if (deletedBytes > 0) {
+            acquisition = snapshot.continueAfter(
+                    acquisition,
+                    () -> resources
+                            .getDeletionAdmission()
+                            .reserveSpace(encodedBytes, deletedBytes, settings.getLockWaitTimeoutNanos()));
+        }
+        if (addedBytes > 0 && !resources.getLimits().hasDiskSpace(encodedBytes)) {
+            acquisition = snapshot.continueAfter(
+                    acquisition, () -> resources.getAdditionAdmission().reserveSpace(encodedBytes, addedBytes, 0));
+        }
+        return acquisition;
     }
 
     /** See {@link CounterReservations#checkWrites}. */

@@ -397,6 +397,18 @@ final class TransactionSnapshot {
         }
     }
 
+    synchronized boolean retainsReplacedData() {
+        return current != null && current.getContents().retainsReplacedData();
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#expireSnapshot}. */
+    synchronized void expireContents() {
+        closeCursors();
+        try (SharedSnapshot released = getCurrent()) {
+            current = released.createExpiredCopy();
+        }
+    }
+
     synchronized void cancelAdvance() {
         generation++;
     }

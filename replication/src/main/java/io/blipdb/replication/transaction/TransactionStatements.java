@@ -351,6 +351,16 @@ final class TransactionStatements implements StatementControl {
     }
 
     @Override
+    public boolean retainsReplacedData() {
+        return snapshot.retainsReplacedData();
+    }
+
+    @Override
+    public void expireSnapshot() {
+        snapshot.expireContents();
+    }
+
+    @Override
     public boolean isSnapshotPinned() {
         return snapshot.isPinned();
     }

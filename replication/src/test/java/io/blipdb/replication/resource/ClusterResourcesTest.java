@@ -78,6 +78,8 @@ class ClusterResourcesTest {
             int senderId, long headroomBytes, boolean isVolumeUsedByStore, Map<Integer, Long> heapBytesByMember) {
         resources.handleReport(
                 senderId,
-                new ResourceReport(headroomBytes, isVolumeUsedByStore, heapBytesByMember, AMPLE_BYTES).encode());
+                new ResourceReport(
+                                headroomBytes, isVolumeUsedByStore, heapBytesByMember, AMPLE_BYTES, MemberDisk.UNKNOWN)
+                        .encode());
     }
 }

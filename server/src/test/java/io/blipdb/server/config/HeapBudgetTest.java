@@ -67,6 +67,7 @@ class HeapBudgetTest {
     private static WriteLimits createLimits(HeapBudget budget, int memberCount) {
         return new WriteLimits(
                 new WriteLimits.Limit("node1", Long.MAX_VALUE),
+                new WriteLimits.Limit("node1", Long.MAX_VALUE),
                 new WriteLimits.Limit("node1", budget.heapBytes()),
                 memberCount,
                 null);

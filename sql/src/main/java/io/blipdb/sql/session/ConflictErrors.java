@@ -17,8 +17,15 @@ final class ConflictErrors {
         return createError("an earlier result of the transaction is no longer current");
     }
 
+    static SqlException createSnapshotExpiryError() {
+        return createError("the transaction's snapshot was released, because it kept old rows on a full disk");
+    }
+
     /** Names the table and index of {@code conflict}, unless {@code account} has no privilege on that table. */
     static SqlException describeConflict(TransactionException conflict, Catalog catalog, Account account) {
+        if (conflict.isSnapshotExpiry()) {
+            return createSnapshotExpiryError();
+        }
         String cause = switch (conflict.getReason()) {
             case DEADLOCK -> "lock cycle";
             case LOCK_LOST -> "lost lock";

@@ -305,7 +305,9 @@ final class ExecutionControl implements PlanningControl {
     }
 
     SqlException createInterruptionError() {
-        return new SqlException(requireNonNull(interruptionReason));
+        return interruptionReason == SnapshotExpiry.INTERRUPTION_REASON
+                ? ConflictErrors.createSnapshotExpiryError()
+                : new SqlException(requireNonNull(interruptionReason));
     }
 
     /** Blocks until {@code future} completes, and throws its failure or the interruption of the statement. */
@@ -341,7 +343,7 @@ final class ExecutionControl implements PlanningControl {
         BlockingTransactions.awaitCompletion(CompletableFuture.anyOf(future, getInterruption()));
     }
 
-    /** Blocks for {@code duration}. Returns false if the statement is interrupted first. */
+    /** Blocks for {@code duration}. Returns false if KILL or a timeout interrupts the statement first. */
     boolean sleep(Duration duration) {
         if (duration.isZero()) {
             return !isInterrupted();
@@ -351,6 +353,9 @@ final class ExecutionControl implements PlanningControl {
                 .completeOnTimeout(true, TimeUnit.NANOSECONDS.convert(duration), TimeUnit.NANOSECONDS);
         CompletableFuture.anyOf(timer, getInterruption()).join();
         timer.cancel(false);
+        if (interruptionReason == SnapshotExpiry.INTERRUPTION_REASON) {
+            throw createInterruptionError();
+        }
         return !isInterrupted();
     }
 

@@ -75,6 +75,7 @@ public final class Session implements SessionSummary, AutoCloseable {
     private final DelayedRequestGuard delayedRequestGuard;
     private final PrivilegeLease privilegeLease;
     private final TransactionRecorder recorder = new TransactionRecorder(this);
+    private final SnapshotExpiry snapshotExpiry = new SnapshotExpiry(this);
     private final SessionMigration migration;
     private final SessionAudit audit;
 
@@ -245,6 +246,15 @@ public final class Session implements SessionSummary, AutoCloseable {
     /** Must be called once a second. Ends a request that a worker still holds on a non-primary node. */
     public void checkWorkerTimeout() {
         watchdog.checkTimeout();
+    }
+
+    /** Must be called once a second. See {@link SnapshotExpiry}. */
+    public void checkSnapshotExpiry() {
+        snapshotExpiry.checkSnapshot(execution);
+    }
+
+    SnapshotExpiry getSnapshotExpiry() {
+        return snapshotExpiry;
     }
 
     public long getId() {

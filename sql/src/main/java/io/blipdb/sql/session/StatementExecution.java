@@ -51,6 +51,10 @@ final class StatementExecution {
         return request;
     }
 
+    boolean isOnWorker() {
+        return isOnWorker;
+    }
+
     String describeState() {
         if (awaitedFuture == null) {
             return "executing";
@@ -233,6 +237,7 @@ final class StatementExecution {
     private void endWorker(@Nullable Throwable failure) {
         session.getWatchdog().stop();
         isOnWorker = false;
+        session.getSnapshotExpiry().expireIfDue();
         if (isAborted) {
             awaitedFuture = null;
             reply();

@@ -15,6 +15,7 @@ final class BufferedSnapshot implements StoreSnapshot {
     /** Includes replaced bases, which a read in progress may still use. Guarded by the registry. */
     private final List<CachedSnapshot> retainedBases = new ArrayList<>(2);
 
+    private final CachedSnapshot firstBase;
     private volatile LayerStack stack;
 
     /** Updated without synchronization, because each value is correct. */
@@ -24,7 +25,8 @@ final class BufferedSnapshot implements StoreSnapshot {
         this.registry = registry;
         this.stack = stack;
         this.gaps = gaps;
-        retainedBases.add(stack.base().retain());
+        firstBase = stack.base().retain();
+        retainedBases.add(firstBase);
     }
 
     @Override
@@ -64,6 +66,11 @@ final class BufferedSnapshot implements StoreSnapshot {
     @Override
     public StoreCursor scan(byte[] from, byte[] to, boolean reverse, boolean cacheOnly) {
         return new SnapshotCursor(this, from, to, reverse, cacheOnly);
+    }
+
+    @Override
+    public boolean retainsReplacedData() {
+        return firstBase.retainsReplacedData();
     }
 
     @Override

@@ -243,6 +243,11 @@ public final class BufferedStore implements Store {
     }
 
     @Override
+    public void setSpaceAwaited(boolean isAwaited) {
+        backingStore.setSpaceAwaited(isAwaited);
+    }
+
+    @Override
     public long getDurableSeqno() {
         CompletableFuture<?> drain = latestDrain;
         if (drain.isDone()) {

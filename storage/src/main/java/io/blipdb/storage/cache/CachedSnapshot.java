@@ -79,6 +79,11 @@ public final class CachedSnapshot {
         }
     }
 
+    /** See {@link StoreSnapshot#retainsReplacedData}. */
+    public boolean retainsReplacedData() {
+        return source.retainsReplacedData();
+    }
+
     /** See {@link StoreSnapshot#get}. */
     public byte @Nullable [] findValue(SearchKey key, boolean hasNextChanges, boolean cacheOnly) {
         Page page = pages.findPage(key, getMaxGeneration(hasNextChanges));

@@ -42,6 +42,8 @@ final class Database {
     private final Path directory;
     private final RocksDB rocks;
     private final RecoveryRecord recoveryRecord = new RecoveryRecord();
+    private final ReplacementTracker replacements =
+            new ReplacementTracker(key -> execute(handle -> handle.get(key, new byte[0])));
     private final ReferenceCount referenceCount = new ReferenceCount();
     private final Set<RocksCursor> cursorsWithIterator = ConcurrentHashMap.newKeySet();
     private final Queue<Long> flushingSeqnos = new ArrayDeque<>();
@@ -98,6 +100,15 @@ final class Database {
     /** Only the store's writer may use it. */
     RecoveryRecord getRecoveryRecord() {
         return recoveryRecord;
+    }
+
+    ReplacementTracker getReplacements() {
+        return replacements;
+    }
+
+    /** Returns whether a later generation has replaced this one. */
+    boolean isObsolete() {
+        return obsolete;
     }
 
     /** Returns the handle, which stays valid until the matching {@link #release()}. */

@@ -46,6 +46,11 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
+    public boolean retainsReplacedData() {
+        return database.isObsolete() || database.getReplacements().hasReplacementAfter(snapshot.getSequenceNumber());
+    }
+
+    @Override
     public void close() {
         blockingOptions.close();
         cacheOnlyOptions.close();

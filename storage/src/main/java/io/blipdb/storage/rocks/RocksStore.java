@@ -167,8 +167,19 @@ public final class RocksStore implements Store {
         if (unflushedBytes == 0) {
             writeBatches(List.of(RecoveryRecord.createInvalidation()));
         }
-        spaceGovernor.getReclaimer().countMutations(mutations);
+        countMutations(mutations);
         writeBatches(mutations);
+    }
+
+    private void countMutations(List<Mutation> mutations) {
+        spaceGovernor.getReclaimer().countMutations(mutations);
+        database.getReplacements().inspectMutations(mutations);
+    }
+
+    /** {@code sequence} is RocksDB's sequence number after the last counted mutation. */
+    private void recordFlush(RocksDB rocks, long sequence) {
+        spaceGovernor.getReclaimer().recordFlush(rocks, sequence);
+        database.getReplacements().recordFlush(sequence);
     }
 
     private void writeBatches(List<Mutation> mutations) {
@@ -216,7 +227,7 @@ public final class RocksStore implements Store {
         writeBatches(database.getRecoveryRecord().encode(recoveryPoint));
         database.execute(rocks -> {
             rateLimit.recordFlush(rocks, unflushedBytes);
-            spaceGovernor.getReclaimer().recordFlush(rocks, sequence);
+            recordFlush(rocks, sequence);
             spaceGovernor.checkSnapshots(rocks);
             return true;
         });
@@ -251,7 +262,7 @@ public final class RocksStore implements Store {
         }
         database.ingestFile(file, recoveryPoint.seqno());
         database.execute(rocks -> {
-            spaceGovernor.getReclaimer().recordFlush(rocks, rocks.getLatestSequenceNumber());
+            recordFlush(rocks, rocks.getLatestSequenceNumber());
             return true;
         });
         Directories.deleteRecursively(file.resolveSibling(""));
@@ -266,7 +277,7 @@ public final class RocksStore implements Store {
                     var writer = new TableFileWriter(file, flushOptions)) {
                 writer.openFile();
                 for (List<Mutation> batch : batches) {
-                    spaceGovernor.getReclaimer().countMutations(batch);
+                    countMutations(batch);
                     writer.addMutations(batch);
                 }
                 writer.addMutations(record);
@@ -285,6 +296,11 @@ public final class RocksStore implements Store {
     @Override
     public void setBackgroundWorkDeferred(boolean isDeferred) {
         rateLimit.setDeferred(isDeferred);
+    }
+
+    @Override
+    public void setSpaceAwaited(boolean isAwaited) {
+        spaceGovernor.getReclaimer().setSpaceAwaited(isAwaited);
     }
 
     @Override

@@ -166,6 +166,9 @@ final class SpaceGovernor implements AutoCloseable {
                         recoveryPointBytes,
                         measureFlushingBytes(rocks),
                         sizes.liveBytes() - baselineStoreBytes,
+                        suspendedDatabase != database && reclaimer.isCompactable(space),
+                        database.getReplacements()
+                                .hasReplacementAfter(SpaceReclaimer.readOldestSnapshotSequence(rocks)),
                         space.state())
                 .withNextState();
         isBacklogTooLarge = sizes.level0Bytes() > settings.getBaseLevelBytes(volumeBytes)

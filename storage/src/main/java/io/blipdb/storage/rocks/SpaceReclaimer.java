@@ -59,6 +59,9 @@ final class SpaceReclaimer {
     private @Nullable Stopwatch sinceStart;
     private boolean wasFull;
     private boolean isPausedForIngestion;
+    private boolean passFollowsDeletion;
+    private boolean wasRetainedBySnapshot;
+    private volatile boolean isSpaceAwaited;
 
     // Only the store's writer uses these.
     private long deletionSurplus;
@@ -116,7 +119,12 @@ final class SpaceReclaimer {
 
     /** RocksDB looks for expired files only when its files or options change, so the option is set repeatedly. */
     synchronized void adjustCompaction(RocksDB rocks, DiskSpace space) throws RocksDBException {
-        if ((space.isFull() && !wasFull) || (space.isLow() && hasPendingDeletions)) {
+        hasPendingDeletions |= isSpaceAwaited && wasRetainedBySnapshot && !space.isRetainedBySnapshot();
+        wasRetainedBySnapshot = space.isRetainedBySnapshot();
+        if ((space.isFull() && !wasFull)
+                || ((space.isLow() || isSpaceAwaited) && hasPendingDeletions)
+                || (isSpaceAwaited && sinceStart == null && hasBacklog(space))) {
+            passFollowsDeletion = hasPendingDeletions || (passFollowsDeletion && sinceStart != null);
             hasPendingDeletions = false;
             sinceStart = Stopwatch.createStarted();
             passPutBytes = 0;
@@ -145,9 +153,7 @@ final class SpaceReclaimer {
      */
     @SuppressWarnings("ReferenceEquality")
     synchronized boolean checkSnapshots(RocksDB rocks, DiskSpace space) throws RocksDBException {
-        long oldestSequence = rocks.getLongProperty("rocksdb.num-snapshots") == 0
-                ? Long.MAX_VALUE
-                : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
+        long oldestSequence = readOldestSnapshotSequence(rocks);
         boolean hasReleased = retainedDeletions.removeIf(deletion -> deletion.sequence() <= oldestSequence);
         hasPendingDeletions |= hasReleased;
         long copiedBytes =
@@ -162,6 +168,29 @@ final class SpaceReclaimer {
             areCompactionsDisabled = mustDisable;
         }
         return hasReleased;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if no snapshot is open. */
+    static long readOldestSnapshotSequence(RocksDB rocks) throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.num-snapshots") == 0
+                ? Long.MAX_VALUE
+                : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
+    }
+
+    void setSpaceAwaited(boolean isAwaited) {
+        isSpaceAwaited = isAwaited;
+    }
+
+    /** See {@link DiskSpace#isCompactable}. Without deletions a pass frees only the reserve for its backlog, and never the margin. */
+    synchronized boolean isCompactable(DiskSpace space) {
+        boolean freesDeletions = hasPendingDeletions || (sinceStart != null && passFollowsDeletion);
+        boolean freesReserve = (sinceStart != null || hasBacklog(space)) && space.freeBytes() > space.getMarginBytes();
+        return !areCompactionsDisabled && (freesDeletions || freesReserve);
+    }
+
+    /** Returns whether the flushes since the last pass have added enough to justify another. */
+    private boolean hasBacklog(DiskSpace space) {
+        return passPutBytes > space.getMarginBytes() / 8;
     }
 
     synchronized boolean hasUnreclaimedData() {

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes on small volumes, of which that of node1 is the smallest. */
+/** Three nodes on small volumes, of which only that of node3 is larger, so that no quorum has more space. */
 class DiskSpaceTest {
     private static final long SMALL_VOLUME_BYTES = 384L << 20;
     private static final int IMAGE_BYTES = 256 << 10;
@@ -45,7 +45,7 @@ class DiskSpaceTest {
             closer.register(new LoopVolume(
                     directory.resolve(node.getName() + ".img"),
                     node.getConfig().dataDirectory(),
-                    node.getName().equals("node1") ? SMALL_VOLUME_BYTES : 4 * SMALL_VOLUME_BYTES));
+                    node.getName().equals("node3") ? 4 * SMALL_VOLUME_BYTES : SMALL_VOLUME_BYTES));
         }
         closer.register(cluster).start();
         LocalNode node = cluster.getNode("node3");
@@ -60,7 +60,7 @@ class DiskSpaceTest {
     }
 
     @Test
-    void smallestDiskStopsNewDataEverywhereUntilRowsAreDeletedOrDropped() throws Exception {
+    void fullDisksOfAMajorityStopNewDataEverywhereUntilRowsAreDeletedOrDropped() throws Exception {
         LocalNode node = cluster.getNode("node3");
 
         fillClusterThrough(node);
@@ -152,7 +152,7 @@ class DiskSpaceTest {
                             insert.execute();
                         }
                     })
-                    .hasMessageContaining("the disk of node1")
+                    .hasMessageMatching(".*the disk of node[12] .*")
                     .isInstanceOfSatisfying(
                             SQLException.class,
                             error -> assertThat(error.getErrorCode()).isEqualTo(TABLE_FULL));

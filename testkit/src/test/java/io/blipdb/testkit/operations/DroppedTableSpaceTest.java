@@ -14,7 +14,6 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -98,7 +97,6 @@ class DroppedTableSpaceTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "dropped_table_under_snapshot_stops_updates", message = "the update is accepted")
     void smallTableIsUpdatedWhileASnapshotKeepsALargeDroppedOne(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         LocalCluster cluster = Operator.createCluster(directory, 1);
@@ -125,7 +123,6 @@ class DroppedTableSpaceTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "dropped_table_under_snapshot_refuses_writes", message = "the new rows fit")
     void dropUnderASnapshotDoesNotReduceTheSpaceForNewRows(@TempDir Path directory) throws Exception {
         assumeTrue(SystemCommands.isRoot(), "loop devices need root");
         LocalCluster cluster = Operator.createCluster(directory, 1);

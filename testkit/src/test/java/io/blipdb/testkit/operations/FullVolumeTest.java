@@ -11,11 +11,14 @@ import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.host.LoopVolume;
 import io.blipdb.testkit.fault.host.SystemCommands;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,8 +79,14 @@ class FullVolumeTest {
         String delete = "DELETE FROM shop.token LIMIT 4000";
         fillVolume(insert);
 
-        deleteUnderSnapshotUntilRefused(delete);
+        Future<?> deletions = ForkJoinPool.commonPool().submit(() -> {
+            deleteUnderSnapshot(delete, () -> false);
+            return true;
+        });
+        waitUntil("the deletions lack space", () -> deletions.isDone() || hasReleasedSnapshot());
+        assertThat(deletions.state()).isNotEqualTo(Future.State.FAILED);
         cluster.kill();
+        waitUntil("the deletions end", deletions::isDone);
         cluster.start();
 
         for (int batch = 0; batch < 5; batch++) {
@@ -90,7 +99,7 @@ class FullVolumeTest {
     void deletionsThatRewriteChildRowsResumeAfterAnOldTransaction() throws Exception {
         fillVolumeWithTickets();
 
-        deleteUnderSnapshotUntilRefused(DELETE_CUSTOMERS);
+        deleteUnderSnapshot(DELETE_CUSTOMERS, this::hasReleasedSnapshot);
 
         executeSql(node, DELETE_CUSTOMERS);
         executeSql(node, "DELETE FROM shop.ticket LIMIT 50000");
@@ -98,12 +107,11 @@ class FullVolumeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "old_snapshot_limits_deletions_on_full_disk", message = "the remaining customers")
     void allRowsAreDeletedBesideAnOldTransaction() throws Exception {
         fillVolumeWithTickets();
         refillVolumeAfterCompactions();
 
-        deleteUnderSnapshotUntilRefused(DELETE_CUSTOMERS);
+        deleteUnderSnapshot(DELETE_CUSTOMERS, () -> false);
 
         assertThat(executeSql(node, "SELECT COUNT(*) FROM shop.customer"))
                 .as("the remaining customers")
@@ -147,13 +155,19 @@ class FullVolumeTest {
         }
     }
 
-    /** The snapshot keeps the result independent of how fast compaction runs. */
-    private void deleteUnderSnapshotUntilRefused(String delete) throws SQLException {
+    private boolean hasReleasedSnapshot() throws IOException {
+        return Files.readString(node.getLogFile()).contains("Releasing the snapshot");
+    }
+
+    /** Repeats {@code delete} beside an old transaction, until it affects no row or {@code isFinished}. */
+    private void deleteUnderSnapshot(String delete, Callable<Boolean> isFinished) throws Exception {
         try (Connection reader = Operator.openConnection(node);
                 Connection writer = Operator.openConnection(node)) {
             executeScript(reader, "BEGIN; SELECT COUNT(*) FROM shop.customer");
             executeSql(writer, "SET innodb_lock_wait_timeout = 3");
-            repeatUntilRefused(writer, delete);
+            do {
+                executeSql(writer, delete);
+            } while (!executeSql(writer, "SELECT ROW_COUNT()").contains("0") && !isFinished.call());
         }
     }
 

@@ -11,6 +11,7 @@ import io.blipdb.storage.DiskSpace;
 import io.blipdb.testkit.simulation.cluster.ForwardingGroup;
 import io.blipdb.testkit.simulation.cluster.SimulatedNode;
 import io.blipdb.testkit.simulation.fault.ProcessFaults;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The disk limit that each member derives from the status of its group while the voters differ from the members. */
+/** The disk limit that each member derives from the status of its group while the voters differ from the members, and a full member's isolation. */
 class SimulatedWriteLimitTest {
     private static final long HEAP_BYTES = 1L << 30;
 
@@ -52,6 +53,32 @@ class SimulatedWriteLimitTest {
             resumeDevice.run();
             test.simulation.awaitCondition("the newcomer is primary", test.cluster::areAllPrimary);
             assertThat(computeLimits(test, Set.of(1))).noneMatch(SimulatedWriteLimitTest::isFull);
+        }
+    }
+
+    @Test
+    void isolatedSequencerAcknowledgesNothingAndCatchesUpAfterItsReturn() {
+        try (var test = new ScriptedCluster(3)) {
+            SimulatedNode isolated = test.getSequencer();
+            List<SimulatedNode> others = test.getFollowers();
+            isolated.getProcess().getGroup().setIsolated(true);
+            test.runForMillis(1000);
+            long isolatedSeqno = isolated.getStatus().committedSeqno();
+            test.runForMillis(15_000);
+            assertThat(isolated.isPrimary()).isFalse();
+            assertThat(isolated.getStatus().committedSeqno()).isEqualTo(isolatedSeqno);
+            assertThat(test.findMaxLatency(List.of(isolated))).isLessThan(Duration.ofSeconds(1));
+
+            Runnable resumeDevice = ProcessFaults.stallDevice(others.getFirst().getLogDevice());
+            test.runForMillis(500);
+            long stalledSeqno = others.getLast().getStatus().committedSeqno();
+            test.runForMillis(2000);
+            assertThat(others.getLast().getStatus().committedSeqno()).isEqualTo(stalledSeqno);
+
+            resumeDevice.run();
+            isolated.getProcess().getGroup().setIsolated(false);
+            test.simulation.awaitCondition("the member has returned", test.cluster::areAllPrimary);
+            test.verifyRecovery();
         }
     }
 

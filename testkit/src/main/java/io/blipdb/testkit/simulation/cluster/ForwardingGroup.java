@@ -91,6 +91,11 @@ public class ForwardingGroup implements Group {
     }
 
     @Override
+    public void setIsolated(boolean isIsolated) {
+        delegate.setIsolated(isIsolated);
+    }
+
+    @Override
     public void accuseMembers(long memberMask) {
         delegate.accuseMembers(memberMask);
     }
