@@ -39,4 +39,4 @@ only the release of obsolete locks, which could no longer be reached, and the re
   The node keeps the unconfirmed locks of the current statement, and derives what a savepoint releases from the undone writes, which also covers a row that `IGNORE` has rejected.
   An index would not have closed [that bug](bugs/savepoint-rollback-keeps-insert-locks.md) either: the undone key needs a weaker lock, not none.
 - **Shared locks on the sources of a write at `REPEATABLE READ`** would close only half of `write_fails_for_changed_source`. Not built.
-- **Locking the rows that an index scan rejects** would turn a scan of over 10,000 entries into a range lock on the primary key. Not built.
+- **Locking the rows that an index scan rejects** would turn a scan of over 10,000 entries into a range lock on the primary key. They became [optional locks](bugs/index-scan-leaves-rejected-rows-unlocked.md) later.

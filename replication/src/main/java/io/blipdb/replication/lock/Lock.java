@@ -223,7 +223,7 @@ public final class Lock {
         return switch (flag) {
             case INTENTION -> other.isTableLock();
             case ABSENT -> other.flag == LockFlag.INSERTED || other.isTableLock();
-            case NONE, INSERTED, PREEMPTIBLE, WAIT_ONLY -> true;
+            case NONE, INSERTED, PREEMPTIBLE, WAIT_ONLY, OPTIONAL -> true;
         };
     }
 

@@ -20,7 +20,7 @@ public final class LockCapacity {
     /** A flush copies the keys several times. */
     private static final long MAX_KEY_BYTES = 8 << 20;
 
-    private static final long MAX_OPTIONAL_KEY_BYTES = MAX_KEY_BYTES / 2;
+    public static final long MAX_OPTIONAL_KEY_BYTES = MAX_KEY_BYTES / 2;
 
     // A transaction within these two limits may use a reserve beyond the table's.
     private static final int SMALL_HOLDER_LOCK_COUNT = 100;
@@ -55,7 +55,13 @@ public final class LockCapacity {
 
     /** Returns what the table takes for {@code requestedLocks}. Without room, those are whole keyspaces instead of keys. */
     List<Lock> fitRequest(LockHolder holder, List<Lock> requestedLocks) {
-        if (hasRoomForOptionalLocks(holder, requestedLocks)) {
+        boolean hasRoomForAll = hasRoomForOptionalLocks(holder, requestedLocks);
+        for (int index = 0; index < requestedLocks.size(); index++) {
+            if (requestedLocks.get(index).flag() == LockFlag.OPTIONAL) {
+                return fitRequest(holder, resolveOptionalLocks(requestedLocks, hasRoomForAll));
+            }
+        }
+        if (hasRoomForAll) {
             return requestedLocks;
         }
         List<Lock> others = omitLocks(requestedLocks, lock -> lock.flag() == LockFlag.INSERTED);
@@ -92,6 +98,13 @@ public final class LockCapacity {
                         && excessBytes <= RESERVED_KEY_BYTES
                         && (holder == null ? 0 : holder.getLockCount()) + addedLocks.size() <= SMALL_HOLDER_LOCK_COUNT
                         && (holder == null ? 0 : holder.getKeyBytes()) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
+    }
+
+    private static List<Lock> resolveOptionalLocks(List<Lock> locks, boolean hasRoom) {
+        return locks.stream()
+                .filter(lock -> hasRoom || lock.flag() != LockFlag.OPTIONAL)
+                .map(lock -> lock.flag() == LockFlag.OPTIONAL ? lock.withFlag(LockFlag.NONE) : lock)
+                .toList();
     }
 
     private static List<Lock> omitLocks(List<Lock> locks, Predicate<Lock> isOmitted) {

@@ -15,7 +15,9 @@ public enum LockFlag {
     /** Like WAIT_ONLY, on a table. It waits for the table locks that would exclude a row lock of its mode. */
     INTENTION,
     /** A shared lock that keeps its key absent, like InnoDB's gap lock. Only an insert or a table lock waits for it. */
-    ABSENT;
+    ABSENT,
+    /** Only in a request, from cluster version 6. It is granted as NONE, or omitted if that would fill over half of the table. */
+    OPTIONAL;
 
     /** Returns whether a lock with this flag can stand for one with {@code other}. */
     boolean covers(LockFlag other) {

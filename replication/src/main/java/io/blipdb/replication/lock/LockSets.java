@@ -61,6 +61,20 @@ public final class LockSets {
         return fitsRequest(ranges) ? ranges : coverKeyspaces(ranges);
     }
 
+    /** Returns all {@code locks}, and the {@code optionalLocks} that they do not cover, in key order. It may exceed a request. */
+    public static List<Lock> mergeLocks(List<Lock> locks, Set<Lock> optionalLocks) {
+        if (optionalLocks.isEmpty()) {
+            return locks;
+        }
+        List<Lock> merged = new ArrayList<>(locks.size() + optionalLocks.size());
+        for (Lock lock : sortLocks(Stream.concat(locks.stream(), optionalLocks.stream()).toList())) {
+            if (merged.isEmpty() || !optionalLocks.contains(lock) || !merged.getLast().covers(lock)) {
+                merged.add(lock);
+            }
+        }
+        return merged;
+    }
+
     /** Returns {@code locks} in the order of the first of {@code accesses} that needs each. Those without one come last. */
     public static List<Lock> sortByAccesses(List<Lock> locks, List<Access> accesses) {
         Map<RowKey, Integer> referenceIndexes = new HashMap<>();

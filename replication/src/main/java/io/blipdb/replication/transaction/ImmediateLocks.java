@@ -70,6 +70,17 @@ final class ImmediateLocks {
         }
     }
 
+    /** Adds the {@code locks} on the rows that a NOWAIT read has rejected, as far as they leave half of the table to others. */
+    void addScannedRows(List<Lock> locks) {
+        List<Lock> newLocks = manager.getTable().listNewLocks(owner, locks);
+        if (newLocks.stream().anyMatch(deniedLocks::contains)) {
+            throw refuseLockedRow();
+        }
+        if (data.getSettings().hasRoom(newLocks)) {
+            newLocks.forEach(this::addRequiredLock);
+        }
+    }
+
     /** Requests the pending locks of NOWAIT reads. Those that do not fit in the request stay pending. */
     void acquireRequiredLocks() {
         List<Lock> requiredLocks = statement.getPending().immediateLocks;

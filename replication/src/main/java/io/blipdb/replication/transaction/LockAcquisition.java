@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.Prefetcher;
 import io.blipdb.replication.RestartStatementException;
 import io.blipdb.replication.StatementKind;
@@ -13,12 +14,14 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ final class LockAcquisition {
     private enum Step {
         AWAIT_WRITERS,
         REQUEST_LOCKS,
+        REQUEST_REMAINING_LOCKS,
         REQUEST_OPTIONAL_LOCKS,
         RESERVE_DELTA,
         LOCK_IMPLICITLY,
@@ -78,6 +82,7 @@ final class LockAcquisition {
     private PendingLocks pending;
     private Step step = Step.AWAIT_WRITERS;
     private @Nullable LockPlan plan;
+    private List<Lock> remainingLocks = List.of();
     private List<Lock> optionalInserts = List.of();
     private List<Lock> weakLocks = List.of();
     private List<Lock> deferredParents = List.of();
@@ -127,6 +132,7 @@ final class LockAcquisition {
             switch (current) {
                 case AWAIT_WRITERS -> wait = awaitWriters(restarts.hasBarrier());
                 case REQUEST_LOCKS -> wait = requestLocks();
+                case REQUEST_REMAINING_LOCKS -> wait = requestRemainingLocks(requireNonNull(plan));
                 case REQUEST_OPTIONAL_LOCKS -> wait = requestOptionalLocks();
                 case RESERVE_DELTA -> {
                     if (pending.reservation != null) {
@@ -235,6 +241,10 @@ final class LockAcquisition {
     }
 
     private @Nullable CompletableFuture<@Nullable Void> requestLocks() {
+        List<Lock> scannedRows = pending.listScannedRows(LockWaitPolicy.NOWAIT);
+        if (!scannedRows.isEmpty()) {
+            statement.getImmediateLocks().addScannedRows(scannedRows);
+        }
         while (!pending.immediateLocks.isEmpty()) {
             statement.getImmediateLocks().acquireRequiredLocks();
         }
@@ -248,6 +258,7 @@ final class LockAcquisition {
         if (predictedLocks != null) {
             predictedLocks.recordUse(newPlan);
         }
+        remainingLocks = List.of();
         optionalInserts = newPlan.optionalInserts();
         acknowledgesReads = newPlan.excludes() && pending.hasReads();
         if (!newPlan.excludes() && !isSingleStatement() && policy.children() != null) {
@@ -262,9 +273,34 @@ final class LockAcquisition {
                 // The next execution may write the counter that this one has found exhausted.
                 unconfirmedLocks = concat(unconfirmedLocks, manager.getTable().listNewLocks(owner, plainReads));
             }
-            return acquireLocks(newPlan.request(), newPlan.neededLocks(), List.of(), newPlan.purpose());
+            remainingLocks = newPlan.request();
+            return null;
         }
         return replaceLocks(newPlan.request(), newPlan.neededLocks(), LockPurpose.EXCLUSION);
+    }
+
+    /** The parts of a plan that exceeds one request are granted in turn, so its locks stay in key order. */
+    private @Nullable CompletableFuture<@Nullable Void> requestRemainingLocks(LockPlan currentPlan) {
+        if (remainingLocks.isEmpty()) {
+            return null;
+        }
+        List<Lock> locks = currentPlan.scannedRows().isEmpty() ? remainingLocks : LockSets.takeRequest(remainingLocks);
+        remainingLocks = remainingLocks.subList(locks.size(), remainingLocks.size());
+        step = Step.REQUEST_REMAINING_LOCKS;
+        return acquireLocks(flagScannedRows(locks), currentPlan.neededLocks(), List.of(), currentPlan.purpose());
+    }
+
+    /** Without room it omits them. Otherwise the table decides, since further requests may be in flight. */
+    private List<Lock> flagScannedRows(List<Lock> locks) {
+        Set<Lock> scannedRows = requireNonNull(plan).scannedRows();
+        if (scannedRows.isEmpty()) {
+            return locks;
+        }
+        boolean hasRoom = settings.hasRoom(locks);
+        return locks.stream()
+                .filter(lock -> hasRoom || !scannedRows.contains(lock))
+                .map(lock -> scannedRows.contains(lock) ? lock.withFlag(LockFlag.OPTIONAL) : lock)
+                .toList();
     }
 
     /** A statement that needs a round anyway awaits its weak locks. A replay leaves their holders to the commit. */
@@ -443,7 +479,8 @@ final class LockAcquisition {
         unconfirmedLocks = purpose == LockPurpose.EXCLUSION
                 ? concat(heldLocks, manager.getTable().listNewLocks(owner, locks))
                 : heldLocks;
-        return acquireLocks(locks, keys, isExecuting ? List.of() : heldLocks, purpose);
+        List<Lock> request = purpose == LockPurpose.EXCLUSION ? flagScannedRows(locks) : locks;
+        return acquireLocks(request, keys, isExecuting ? List.of() : heldLocks, purpose);
     }
 
     /** Returns null if the transaction holds {@code locks}. See {@link LockManager#acquireLocks} for the other lists. */

@@ -4,12 +4,14 @@ import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.RowLockMode;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How one execution of a statement gets its locks.
  *
- * @param request the explicit locks, in the order in which they are granted
+ * @param request the explicit locks, in the order in which they are granted. Only {@code scannedRows} can make it exceed one request.
+ * @param scannedRows the locks of {@code request} that are omitted if the lock table has no room
  * @param neededLocks what {@code request} covers, apart from references
  * @param omitsHeldLocks whether {@code request} leaves some of those to locks that the transaction holds
  * @param claims null if {@code request} is awaited. Otherwise the rest of it is weak, provided that these are held.
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LockPlan(
         List<Lock> request,
+        Set<Lock> scannedRows,
         LockPurpose purpose,
         List<Lock> neededLocks,
         boolean omitsHeldLocks,

@@ -4,6 +4,7 @@ import static io.blipdb.replication.transaction.SharedLists.concat;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.StatementKind;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
@@ -14,7 +15,9 @@ import io.blipdb.replication.lock.LockPurpose;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,16 @@ final class LockPlanner {
         needed = concat(needed, plainReads == null ? List.of() : plainReads);
         needed = concat(needed, locksKeys ? List.of() : listFirstInsert(keys, kind, held));
         List<Lock> missing = LockSets.fitsRequest(needed) ? needed : omitHeldLocks(needed, held);
-        List<Lock> request = ForeignKeyOrder.sortLocks(LockSets.coverLocks(missing), policy.children());
+        List<Lock> requiredLocks = LockSets.coverLocks(missing);
+        // The plain reads include the scanned rows.
+        List<Lock> scanned = plainReads == null ? pending.listScannedRows(LockWaitPolicy.WAIT) : List.of();
+        List<Lock> lockedScanned = excludes ? scanned : List.of();
+        boolean omitsHeldLocks = missing.size() < needed.size()
+                || (!lockedScanned.isEmpty() && !LockSets.fitsRequest(concat(requiredLocks, lockedScanned)));
+        Set<Lock> scannedRows = selectScannedRows(lockedScanned, requiredLocks, omitsHeldLocks, held);
+        List<Lock> request =
+                ForeignKeyOrder.sortLocks(LockSets.mergeLocks(requiredLocks, scannedRows), policy.children());
+        List<Lock> claimedReads = concat(reads, lockedScanned);
         boolean mayBeWeak = (kind.isAppend() || (excludes && kind == StatementKind.WRITE))
                 && !isLarge
                 && !pending.locksTables
@@ -65,14 +77,28 @@ final class LockPlanner {
                 excludes || !request.isEmpty() || pending.dependsOnParentHolders()
                         ? addReferences(request, pending, held)
                         : request,
+                scannedRows,
                 excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS,
-                needed,
-                missing.size() < needed.size(),
-                !mayBeWeak ? null : kind.isAppend() ? reads : concat(reads, keys),
+                concat(needed, lockedScanned),
+                omitsHeldLocks,
+                !mayBeWeak ? null : kind.isAppend() ? claimedReads : concat(claimedReads, keys),
                 excludes && isLarge ? listInserts(locksKeys ? List.of() : keys, entries) : List.of(),
                 concat(locksReads ? List.of() : pending.readKeys, locksKeys ? List.of() : toImplicitLocks(keys)),
                 locksReads ? List.of() : pending.readRanges,
-                excludes && !isLarge ? List.of() : entries);
+                excludes ? (isLarge ? entries : List.of()) : concat(entries, scanned));
+    }
+
+    private static Set<Lock> selectScannedRows(
+            List<Lock> scanned, List<Lock> requiredLocks, boolean omitsHeldLocks, HeldLocks held) {
+        if (scanned.isEmpty()) {
+            return Set.of();
+        }
+        Set<Lock> locks = new LinkedHashSet<>(scanned);
+        requiredLocks.forEach(locks::remove);
+        if (omitsHeldLocks) {
+            locks.removeIf(held::isHeld);
+        }
+        return locks;
     }
 
     /**

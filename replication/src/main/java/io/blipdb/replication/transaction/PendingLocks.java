@@ -4,6 +4,7 @@ import static io.blipdb.replication.transaction.SharedLists.append;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.stream.Collectors.toCollection;
 
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
@@ -29,6 +30,10 @@ final class PendingLocks {
 
     /** Includes the table locks. */
     List<Lock> readRanges = List.of();
+
+    /** Null unless a locking read has scanned a secondary index. */
+    @Nullable
+    ScannedRows scannedRows;
 
     /** Of rows and unique keys. */
     List<Lock> writtenKeys = List.of();
@@ -139,6 +144,17 @@ final class PendingLocks {
         }
     }
 
+    ScannedRows getScannedRows() {
+        if (scannedRows == null) {
+            scannedRows = new ScannedRows();
+        }
+        return scannedRows;
+    }
+
+    List<Lock> listScannedRows(LockWaitPolicy waitPolicy) {
+        return scannedRows == null ? List.of() : scannedRows.getLocks(waitPolicy);
+    }
+
     void addRead(Lock lock) {
         if (lock.end() == null) {
             readKeys = append(readKeys, lock);
@@ -181,7 +197,7 @@ final class PendingLocks {
     }
 
     boolean hasReads() {
-        return !readKeys.isEmpty() || !readRanges.isEmpty();
+        return !readKeys.isEmpty() || !readRanges.isEmpty() || (scannedRows != null && !scannedRows.isEmpty());
     }
 
     /** Returns whether a weak reference lock would let another holder of a parent change {@link #programReads}. */

@@ -178,6 +178,11 @@ public final class ReplicatedTransaction implements Transaction {
     }
 
     @Override
+    public void lockScannedRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
+        getData().getStatementLocks().addScannedRow(key, ReadKinds.getLockingKind(mode), waitPolicy);
+    }
+
+    @Override
     public RowReservation beginReservation(long rowCount, LockMode mode) {
         return getData()
                 .getStatementLocks()

@@ -1,6 +1,7 @@
 package io.blipdb.replication.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.group.VersionRange;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.Keys;
@@ -100,6 +101,21 @@ final class StatementLocks {
             }
         }
         return true;
+    }
+
+    /** See {@link io.blipdb.replication.Transaction#lockScannedRow}. A replay keeps the locks that the original has got. */
+    void addScannedRow(byte[] key, AccessKind kind, LockWaitPolicy waitPolicy) {
+        if (getKind() == StatementKind.BACKGROUND || settings.getPolicy().isReplay() || !hasVersion6()) {
+            return;
+        }
+        // A row that the transaction has written is locked already, or has its delta, which must not become exclusive.
+        if (data.getTable().findWrite(key, data.getWriteCount()) == null) {
+            pending.getScannedRows().addLock(Lock.ofKey(key, RowLockMode.of(kind)), waitPolicy);
+        }
+    }
+
+    private boolean hasVersion6() {
+        return data.getServices().appliedState().getClusterVersion() >= VersionRange.VERSION_6;
     }
 
     void addTableLock(Lock tableLock) {

@@ -24,6 +24,7 @@ import io.blipdb.replication.commit.CommitRequest;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.metrics.Counter;
 import io.blipdb.replication.resource.ClusterResources;
 import java.util.ArrayList;
@@ -263,6 +264,10 @@ final class TransactionData {
 
     /** Adds the lock of a single-key read and records it, and returns false if SKIP_LOCKED skips it. */
     boolean lockKey(byte[] key, AccessKind kind, LockWaitPolicy policy) {
+        ScannedRows scannedRows = locks.getPending().scannedRows;
+        if (scannedRows != null) {
+            scannedRows.removeIfLast(key, RowLockMode.of(kind), policy);
+        }
         return lockEntry(getTable().getEntry(key), kind, policy);
     }
 

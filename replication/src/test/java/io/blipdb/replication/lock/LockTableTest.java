@@ -1,6 +1,7 @@
 package io.blipdb.replication.lock;
 
 import static io.blipdb.replication.testing.Rows.createKey;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -263,6 +264,21 @@ class LockTableTest {
         }
 
         assertThat(LockTableFormat.captureTable(table).get().length).isBetween(11 << 20, 13 << 20);
+    }
+
+    /** Each origin has seen room for its 3 MB of keys. */
+    @Test
+    void simultaneousRequestsLoseOnlyTheirOptionalLocks() {
+        var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
+        for (int id = 0; id < 4; id++) {
+            List<Lock> locks = createLongKeyLocks(1000 * id, 1000);
+            List<Lock> request = new ArrayList<>(locks.subList(0, 1));
+            locks.stream().skip(1).forEach(lock -> request.add(lock.withFlag(LockFlag.OPTIONAL)));
+
+            applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, request));
+
+            assertThat(requireNonNull(table.findHolder(id)).getLocks()).isEqualTo(id == 0 ? locks : locks.subList(0, 1));
+        }
     }
 
     @Test

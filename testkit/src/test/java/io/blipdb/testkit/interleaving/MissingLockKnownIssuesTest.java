@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,13 +37,12 @@ class MissingLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "index_scan_leaves_rejected_rows_unlocked", message = "the error of UPDATE.*but was: 0")
     void updateWaitsForARowThatALockingIndexScanHasRejected() {
         cluster.executeScript(first, "BEGIN; SELECT id FROM booking WHERE event_id = 2 AND seat = 7 FOR UPDATE");
 
-        Response update = cluster.executeStatement(second, "UPDATE booking SET seat = 7 WHERE id = 9");
+        int errorNumber = cluster.tryStatement(second, "UPDATE booking SET seat = 7 WHERE id = 9");
 
-        assertThat(update.errorNumber()).as("the error of UPDATE").isEqualTo(LOCK_WAIT_TIMEOUT);
+        assertThat(errorNumber).as("the error of UPDATE").isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
     @Test

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the rows in some ranges of one index.
  *
  * <p>A locking read locks a row that it finds by a complete unique key at once, as InnoDB does, so that the filter sees
- * the latest version. Rows found in a range are locked only after the filter, by {@link RowLocking}.
+ * the latest version. {@link RowLocking} locks the rows of a range that pass the filter. Above READ COMMITTED and without
+ * SKIP LOCKED, the others are locked too: by the range of a primary key, and otherwise singly.
  *
  * @param fetchesRow whether each entry of a secondary index is followed to its row
  * @param decoder decodes the row if {@code fetchesRow}, and otherwise the entry
@@ -153,6 +154,14 @@ public record IndexScan(
         return access.isLocking() && transaction.getIsolationLevel() == IsolationLevel.READ_COMMITTED;
     }
 
+    /** As in InnoDB, a shared read that needs only the entries of an index does not lock their rows. */
+    private boolean locksRejectedRows(Transaction transaction) {
+        return !layout.getIndex().isPrimary()
+                && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
+                && !omitsGapLocks(transaction)
+                && (fetchesRow || access.lockMode() == LockMode.EXCLUSIVE);
+    }
+
     private boolean readEntries(
             Cursor cursor,
             EntrySkipper skipper,
@@ -202,7 +211,6 @@ public record IndexScan(
         if (isPoint || !access.isLocking()) {
             return transaction.get(key, columnMask, access.lockMode(), access.waitPolicy());
         }
-        // A row that fails the filter is not locked.
         return transaction.get(key, columnMask, LockMode.EXAMINED, access.waitPolicy());
     }
 
@@ -225,6 +233,10 @@ public record IndexScan(
         byte[] value = fetchesRow ? fetchRow(key, isPoint, context.getTransaction()) : entryValue;
         if (value == null) {
             return false;
+        }
+        if (!isPoint && access.isLocking() && locksRejectedRows(context.getTransaction())) {
+            byte[] rowKey = fetchesRow ? key : layout.getPrimaryKey(key, value);
+            context.getTransaction().lockScannedRow(rowKey, access.lockMode(), access.waitPolicy());
         }
         context.addExaminedRows(1);
         context.chargeStoredRow(value.length);

@@ -79,6 +79,13 @@ record RoutingTransaction(Transaction replicated, TemporaryStore store) implemen
     }
 
     @Override
+    public void lockScannedRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
+        if (!isTemporary(key)) {
+            replicated.lockScannedRow(key, mode, waitPolicy);
+        }
+    }
+
+    @Override
     public boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy) {
         return isTemporary(key) || replicated.lockRow(key, mode, waitPolicy);
     }
