@@ -169,6 +169,11 @@ public final class Lock {
         return new Lock(resource, key, end, RowLockMode.SHARED, LockFlag.WAIT_ONLY, escrow);
     }
 
+    /** Returns the lock that the table omits from a request if it has no room. Its flag must be NONE or INSERTED. */
+    public Lock toOptional() {
+        return withFlag(flag == LockFlag.INSERTED ? LockFlag.OPTIONAL_INSERTED : LockFlag.OPTIONAL);
+    }
+
     /** Returns the lock that waits for the table locks that conflict with this row lock. */
     Lock toIntention() {
         return ofTable(keyspaceId, mode).withFlag(LockFlag.INTENTION);
@@ -185,6 +190,11 @@ public final class Lock {
 
     public boolean isTableLock() {
         return (resource == Resource.TABLE || resource == Resource.GLOBAL) && flag != LockFlag.INTENTION;
+    }
+
+    /** Returns whether this is one lock on consecutive inserted keys. */
+    public boolean isInsertedRange() {
+        return flag == LockFlag.INSERTED && end != null;
     }
 
     boolean awaitsEscrow() {
@@ -223,7 +233,7 @@ public final class Lock {
         return switch (flag) {
             case INTENTION -> other.isTableLock();
             case ABSENT -> other.flag == LockFlag.INSERTED || other.isTableLock();
-            case NONE, INSERTED, PREEMPTIBLE, WAIT_ONLY, OPTIONAL -> true;
+            case NONE, INSERTED, PREEMPTIBLE, WAIT_ONLY, OPTIONAL, OPTIONAL_INSERTED -> true;
         };
     }
 

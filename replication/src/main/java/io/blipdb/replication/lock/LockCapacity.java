@@ -1,5 +1,7 @@
 package io.blipdb.replication.lock;
 
+import io.blipdb.group.VersionRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * every node, and fit the smallest supported heap.
  */
 public final class LockCapacity {
-    /** The table omits the insert locks of a request that has more, if they would fill over half of its capacity. */
+    /** The insert locks of a statement with more are optional. Before cluster version 6, so are those of any request with more. */
     public static final int MAX_GUARANTEED_INSERT_COUNT = 1000;
 
     /** About 20 MiB on every node. */
@@ -53,21 +55,19 @@ public final class LockCapacity {
                 && keyBytes + computeKeyBytes(addedLocks) <= MAX_OPTIONAL_KEY_BYTES;
     }
 
+    /** Like {@link #hasRoomWithoutReserve}, for inserted ranges. Each replaces many locks, so they may fill three quarters. */
+    boolean hasRoomForInsertedRanges(List<Lock> ranges) {
+        return lockCount + ranges.size() <= (MAX_OPTIONAL_LOCK_COUNT + MAX_LOCK_COUNT) / 2
+                && keyBytes + computeKeyBytes(ranges) <= (MAX_OPTIONAL_KEY_BYTES + MAX_KEY_BYTES) / 2;
+    }
+
     /** Returns what the table takes for {@code requestedLocks}. Without room, those are whole keyspaces instead of keys. */
-    List<Lock> fitRequest(LockHolder holder, List<Lock> requestedLocks) {
+    List<Lock> fitRequest(LockHolder holder, List<Lock> requestedLocks, RuleVersion version) {
         boolean hasRoomForAll = hasRoomForOptionalLocks(holder, requestedLocks);
-        for (int index = 0; index < requestedLocks.size(); index++) {
-            if (requestedLocks.get(index).flag() == LockFlag.OPTIONAL) {
-                return fitRequest(holder, resolveOptionalLocks(requestedLocks, hasRoomForAll));
-            }
-        }
-        if (hasRoomForAll) {
-            return requestedLocks;
-        }
-        List<Lock> others = omitLocks(requestedLocks, lock -> lock.flag() == LockFlag.INSERTED);
-        List<Lock> locks =
-                requestedLocks.size() - others.size() > MAX_GUARANTEED_INSERT_COUNT ? others : requestedLocks;
-        return hasRoom(holder, locks)
+        List<Lock> locks = version.isAtLeast(VersionRange.VERSION_6)
+                ? selectOptionalLocks(requestedLocks, hasRoomForAll)
+                : hasRoomForAll ? requestedLocks : omitLargeInsert(requestedLocks);
+        return hasRoomForAll || hasRoom(holder, locks)
                 ? locks
                 : LockSets.coverKeyspaces(omitLocks(
                         locks,
@@ -100,11 +100,41 @@ public final class LockCapacity {
                         && (holder == null ? 0 : holder.getKeyBytes()) + addedBytes <= SMALL_HOLDER_KEY_BYTES);
     }
 
-    private static List<Lock> resolveOptionalLocks(List<Lock> locks, boolean hasRoom) {
-        return locks.stream()
-                .filter(lock -> hasRoom || lock.flag() != LockFlag.OPTIONAL)
-                .map(lock -> lock.flag() == LockFlag.OPTIONAL ? lock.withFlag(LockFlag.NONE) : lock)
-                .toList();
+    /** Returns the required {@code locks}, and the first optional ones for which half of the table has room beside them. */
+    private List<Lock> selectOptionalLocks(List<Lock> locks, boolean hasRoomForAll) {
+        if (!hasOptionalLock(locks)) {
+            return locks;
+        }
+        List<Lock> requiredLocks = omitLocks(locks, lock -> lock.flag().isOptional());
+        long freeCount = MAX_OPTIONAL_LOCK_COUNT - lockCount - requiredLocks.size();
+        long freeBytes = MAX_OPTIONAL_KEY_BYTES - keyBytes - computeKeyBytes(requiredLocks);
+        List<Lock> selectedLocks = new ArrayList<>(locks.size());
+        for (Lock lock : locks) {
+            if (!lock.flag().isOptional()) {
+                selectedLocks.add(lock);
+                continue;
+            }
+            freeCount--;
+            freeBytes -= lock.getKeyBytes();
+            if (hasRoomForAll || (freeCount >= 0 && freeBytes >= 0)) {
+                selectedLocks.add(lock.withFlag(lock.flag().getGrantedFlag()));
+            }
+        }
+        return selectedLocks;
+    }
+
+    private static boolean hasOptionalLock(List<Lock> locks) {
+        for (int index = 0; index < locks.size(); index++) {
+            if (locks.get(index).flag().isOptional()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Lock> omitLargeInsert(List<Lock> locks) {
+        List<Lock> others = omitLocks(locks, lock -> lock.flag() == LockFlag.INSERTED);
+        return locks.size() - others.size() > MAX_GUARANTEED_INSERT_COUNT ? others : locks;
     }
 
     private static List<Lock> omitLocks(List<Lock> locks, Predicate<Lock> isOmitted) {

@@ -17,11 +17,22 @@ public enum LockFlag {
     /** A shared lock that keeps its key absent, like InnoDB's gap lock. Only an insert or a table lock waits for it. */
     ABSENT,
     /** Only in a request, from cluster version 6. It is granted as NONE, or omitted if that would fill over half of the table. */
-    OPTIONAL;
+    OPTIONAL,
+    /** The same for INSERTED. */
+    OPTIONAL_INSERTED;
 
-    /** Returns whether a lock with this flag can stand for one with {@code other}. */
-    boolean covers(LockFlag other) {
+    /** Returns whether a lock with this flag can stand for one with {@code requested}. */
+    boolean covers(LockFlag requested) {
+        LockFlag other = requested.getGrantedFlag();
         return this == other || (this != PREEMPTIBLE && this != ABSENT && other != INSERTED && other != ABSENT);
+    }
+
+    boolean isOptional() {
+        return this == OPTIONAL || this == OPTIONAL_INSERTED;
+    }
+
+    LockFlag getGrantedFlag() {
+        return this == OPTIONAL ? NONE : this == OPTIONAL_INSERTED ? INSERTED : this;
     }
 
     boolean endsAtGrant() {

@@ -65,6 +65,11 @@ final class LockTable {
         return capacity.hasRoomWithoutReserve(addedLocks);
     }
 
+    /** See {@link LockCapacity#hasRoomForInsertedRanges}. */
+    boolean hasRoomForInsertedRanges(List<Lock> ranges) {
+        return capacity.hasRoomForInsertedRanges(ranges);
+    }
+
     /** {@code changedSince} tells whether a commit after a seqno conflicts with an access. */
     void applyCommand(LockCommand command, int memberId, long seqno, BiPredicate<Access, Long> changedSince) {
         scheduler.beginChange(seqno);

@@ -196,11 +196,16 @@ public final class LockTableReader {
 
     /** Returns one insert lock of each other transaction that has inserted a key of {@code reads}. */
     public List<Lock> listInsertLocks(LockOwner owner, List<Lock> reads) {
+        return listInsertLocks(owner, reads, Long.MAX_VALUE);
+    }
+
+    /** The same for the transactions that had locks at {@code maxSeqno}. */
+    public List<Lock> listInsertLocks(LockOwner owner, List<Lock> reads, long maxSeqno) {
         Map<LockHolder, Lock> locksByHolder = new LinkedHashMap<>();
         visitConflicts(
                 owner.id,
                 reads,
-                (holder, lock) -> lock.flag() == LockFlag.INSERTED && locksByHolder.putIfAbsent(holder, lock) == null);
+                (holder, lock) -> lock.flag() == LockFlag.INSERTED && holder.firstGrantSeqno <= maxSeqno && locksByHolder.putIfAbsent(holder, lock) == null);
         return List.copyOf(locksByHolder.values());
     }
 
@@ -285,10 +290,17 @@ public final class LockTableReader {
         return hasHolder(transactionId, holder -> !holder.isLatestAttempt);
     }
 
-    /** Returns whether {@code locks} would leave half of the table to other transactions. */
+    /** See {@link LockCapacity#hasRoomWithoutReserve}. */
+    public boolean hasRoomWithoutReserve(List<Lock> addedLocks) {
+        return table.hasRoomWithoutReserve(addedLocks);
+    }
+
+    /** Returns whether {@code addedLocks} would leave half of the table to other transactions, or inserted ranges a quarter. */
     public boolean hasRoomForOptionalLocks(LockOwner owner, List<Lock> addedLocks) {
         return table.hasRoomWithoutReserve(addedLocks)
-                || table.readOptimistically(current -> current.hasRoomForOptionalLocks(owner.id, addedLocks));
+                || table.readOptimistically(current -> current.hasRoomForOptionalLocks(owner.id, addedLocks)
+                        || (addedLocks.stream().allMatch(Lock::isInsertedRange)
+                                && current.hasRoomForInsertedRanges(addedLocks)));
     }
 
     /** See {@link SharedLockTable#readTable}. */

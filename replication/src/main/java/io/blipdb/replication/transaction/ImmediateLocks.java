@@ -12,7 +12,6 @@ import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
-import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockManager.Availability;
 import io.blipdb.replication.lock.LockOwner;
@@ -191,9 +190,12 @@ final class ImmediateLocks {
 
     /** Fails if a denied {@code range} has a locked row, and otherwise adds it without its locked absent keys. */
     private void addBetweenAbsentKeys(Lock range) {
+        if (!manager.getTable().listInsertLocks(owner, List.of(range)).isEmpty()) {
+            throw refuseLockedRow();
+        }
         Set<byte[]> absentKeys = new TreeSet<>(Arrays::compareUnsigned);
         for (Lock lock : manager.getTable().listKeyLocks(owner, range)) {
-            if (lock.flag() == LockFlag.INSERTED || snapshot.readValue(lock.key()) != null) {
+            if (snapshot.readValue(lock.key()) != null) {
                 throw refuseLockedRow();
             }
             absentKeys.add(lock.key());

@@ -14,7 +14,6 @@ import io.blipdb.replication.TransactionException;
 import io.blipdb.replication.TransactionException.Reason;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
-import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * waits: the request, or else the barrier.
  */
 final class LockAcquisition {
-    /** One wait covers all earlier inserts into what a statement has read. The limit keeps later ones from starving it. */
+    /** After this many waits a statement ignores the inserts of newer transactions, which would otherwise starve it. */
     private static final int MAX_INSERT_WAIT_COUNT = 2;
 
     /** A statement that has met this many changes of its definitions locks them. */
@@ -74,6 +73,11 @@ final class LockAcquisition {
 
     private int outdatedDefinitionCount;
     private int insertWaitCount;
+
+    /** The statement waits for the inserts of the transactions that had locks at this seqno. */
+    private long maxInserterSeqno = Long.MAX_VALUE;
+
+    private boolean hasRepeatedGapSearch;
     private boolean hasAwaitedParents;
     private boolean hasAwaitedHolders;
     private boolean followsLogRound;
@@ -201,8 +205,13 @@ final class LockAcquisition {
         if (pending.gaps.isEmpty() && pending.immediateGaps.isEmpty()) {
             return null;
         }
-        List<Lock> inserts = restarts.isAllowed() && insertWaitCount < MAX_INSERT_WAIT_COUNT
-                ? manager.getTable().listInsertLocks(owner, pending.gaps)
+        if (isFinal && pending.hasEarlyGapSearch && !hasRepeatedGapSearch && restarts.isAllowed()) {
+            hasRepeatedGapSearch = true;
+            step = Step.RESTART;
+            return restarts.recordBarrier(data.getSnapshot().requestBarrier());
+        }
+        List<Lock> inserts = restarts.isAllowed()
+                ? manager.getTable().listInsertLocks(owner, pending.gaps, maxInserterSeqno)
                 : List.of();
         if (isFinal) {
             if (!manager.getTable()
@@ -216,7 +225,9 @@ final class LockAcquisition {
         if (inserts.isEmpty()) {
             return null;
         }
-        insertWaitCount++;
+        if (++insertWaitCount == MAX_INSERT_WAIT_COUNT) {
+            maxInserterSeqno = data.getServices().appliedState().getAppliedSeqno();
+        }
         step = Step.RESTART_ON_LATEST_SNAPSHOT;
         return replaceLocks(
                 LockSets.takeRequest(Lists.transform(inserts, Lock::toWaitOnly)), List.of(), LockPurpose.PROGRESS);
@@ -252,6 +263,7 @@ final class LockAcquisition {
         List<Lock> plainReads = statement.locksPlainReads()
                 ? LockSets.toLocks(LockSets.omitCounterReads(StatementValidation.listPlainReads(data), pending.writes))
                 : null;
+        pending.insertedRanges = statement.findInsertedRanges();
         LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
         plan = newPlan;
         PredictedLocks predictedLocks = data.findPredictedLocks();
@@ -299,7 +311,7 @@ final class LockAcquisition {
         boolean hasRoom = settings.hasRoom(locks);
         return locks.stream()
                 .filter(lock -> hasRoom || !scannedRows.contains(lock))
-                .map(lock -> scannedRows.contains(lock) ? lock.withFlag(LockFlag.OPTIONAL) : lock)
+                .map(lock -> scannedRows.contains(lock) ? lock.toOptional() : lock)
                 .toList();
     }
 
@@ -325,13 +337,20 @@ final class LockAcquisition {
             return null;
         }
         List<Lock> chunk = optionalInserts.subList(0, LockSets.countFittingLocks(optionalInserts));
-        List<Lock> locks = manager.getTable().listNewLocks(owner, chunk);
-        if (chunk.isEmpty() || (!locks.isEmpty() && !settings.hasRoom(locks))) {
+        List<Lock> locks = LockSets.coverLocks(manager.getTable().listNewLocks(owner, chunk));
+        if (chunk.isEmpty() || (!locks.isEmpty() && !settings.hasRoom(locks) && !hasRoomForPrefix(locks))) {
             return null;
         }
         optionalInserts = optionalInserts.subList(chunk.size(), optionalInserts.size());
         step = Step.REQUEST_OPTIONAL_LOCKS;
-        return acquireLocks(LockSets.coverLocks(locks), locks, List.of(), LockPurpose.EXCLUSION);
+        List<Lock> request = statement.hasVersion6() ? locks.stream().map(Lock::toOptional).toList() : locks;
+        return acquireLocks(request, locks, List.of(), requireNonNull(plan).purpose());
+    }
+
+    private boolean hasRoomForPrefix(List<Lock> locks) {
+        return statement.hasVersion6()
+                && !settings.getPolicy().isReplay()
+                && manager.getTable().hasRoomWithoutReserve(locks.subList(0, 1));
     }
 
     private @Nullable CompletableFuture<@Nullable Void> lockImplicitly(LockPlan currentPlan) {

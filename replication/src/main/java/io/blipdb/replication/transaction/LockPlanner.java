@@ -45,18 +45,26 @@ final class LockPlanner {
             PendingLocks pending, LockPolicy policy, @Nullable List<Lock> plainReads, HeldLocks held) {
         StatementKind kind = policy.kind();
         List<Lock> reads = concat(pending.readKeys, pending.readRanges);
-        List<Lock> keys = omitUndoneInserts(pending.writtenKeys, policy, held);
-        List<Lock> entries = omitUndoneInserts(pending.writtenEntries, policy, held);
-        List<Lock> requiredKeys = keys.size() <= MAX_REQUIRED_COUNT ? keys : List.of();
-        boolean isLarge = keys.size() + entries.size() > MAX_REQUIRED_COUNT;
+        List<Lock> singleKeys = omitUndoneInserts(pending.writtenKeys, policy, held);
+        List<Lock> singleEntries = omitUndoneInserts(pending.writtenEntries, policy, held);
+        List<Lock> ranges = omitUndoneInserts(pending.insertedRanges.locks(), policy, held);
+        List<Lock> keys = concat(ranges, pending.insertedRanges.omitCoveredLocks(singleKeys));
+        List<Lock> entries = pending.insertedRanges.omitCoveredLocks(singleEntries);
+
+        // The required writes are the first of these that fit: all, the unique keys and ranges, or the ranges.
+        boolean isLarge = !canRequireWrites(concat(keys, entries), pending, kind, held);
+        boolean requiresKeys = !isLarge || canRequireWrites(keys, pending, kind, held);
+        List<Lock> requiredKeys = requiresKeys ? keys : ranges.size() <= MAX_REQUIRED_COUNT ? ranges : List.of();
         List<Lock> excludingLocks = concat(reads, isLarge ? requiredKeys : concat(keys, entries));
         boolean excludes = needsExclusion(pending, kind) && hasRoom(pending, kind, excludingLocks, held);
         boolean locksReads = excludes || plainReads != null;
-        boolean locksKeys = excludes && keys.size() <= MAX_REQUIRED_COUNT;
+        boolean locksKeys = excludes && requiresKeys;
+        // No other writer has these generated keys, so the loss of their locks need not fail the transaction.
+        boolean onlyAppendsKeys = kind.isAppend() && !pending.hasReads() && pending.writtenEntries.isEmpty();
 
         List<Lock> needed = excludes ? excludingLocks : locksReads ? reads : List.of();
         needed = concat(needed, plainReads == null ? List.of() : plainReads);
-        needed = concat(needed, locksKeys ? List.of() : listFirstInsert(keys, kind, held));
+        needed = concat(needed, locksKeys ? List.of() : listFirstInsert(singleKeys, kind, held));
         List<Lock> missing = LockSets.fitsRequest(needed) ? needed : omitHeldLocks(needed, held);
         List<Lock> requiredLocks = LockSets.coverLocks(missing);
         // The plain reads include the scanned rows.
@@ -78,14 +86,20 @@ final class LockPlanner {
                         ? addReferences(request, pending, held)
                         : request,
                 scannedRows,
-                excludes ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS,
-                concat(needed, lockedScanned),
+                excludes && !onlyAppendsKeys ? LockPurpose.EXCLUSION : LockPurpose.PROGRESS,
+                concat(concat(needed, lockedScanned), excludes && !ranges.isEmpty() ? singleKeys : List.of()),
                 omitsHeldLocks,
-                !mayBeWeak ? null : kind.isAppend() ? claimedReads : concat(claimedReads, keys),
+                !mayBeWeak ? null : kind.isAppend() ? claimedReads : concat(claimedReads, singleKeys),
                 excludes && isLarge ? listInserts(locksKeys ? List.of() : keys, entries) : List.of(),
-                concat(locksReads ? List.of() : pending.readKeys, locksKeys ? List.of() : toImplicitLocks(keys)),
+                concat(locksReads ? List.of() : pending.readKeys, locksKeys && !onlyAppendsKeys ? List.of() : toImplicitLocks(singleKeys)),
                 locksReads ? List.of() : pending.readRanges,
-                excludes ? (isLarge ? entries : List.of()) : concat(entries, scanned));
+                excludes ? (isLarge ? entries : List.of()) : concat(singleEntries, scanned));
+    }
+
+    /** Without inserted ranges, a lack of room makes all locks of the statement implicit instead. */
+    private static boolean canRequireWrites(List<Lock> writes, PendingLocks pending, StatementKind kind, HeldLocks held) {
+        return writes.size() <= MAX_REQUIRED_COUNT
+                && (pending.insertedRanges.locks().isEmpty() || hasRoom(pending, kind, writes, held));
     }
 
     private static Set<Lock> selectScannedRows(
@@ -139,11 +153,9 @@ final class LockPlanner {
         }
         boolean isDelta =
                 !pending.writtenKeys.isEmpty() && pending.writtenKeys.getFirst().mode() == RowLockMode.INCREMENT;
-        boolean writesEntries = !pending.writtenEntries.isEmpty();
         return !isDelta
-                && (kind == StatementKind.WRITE
-                        ? writesEntries || !pending.writtenKeys.isEmpty()
-                        : writesEntries && kind.isAppend());
+                && (kind == StatementKind.WRITE || kind == StatementKind.LOCKING_WRITE || kind.isAppend())
+                && !(pending.writtenKeys.isEmpty() && pending.writtenEntries.isEmpty());
     }
 
     /**
@@ -151,8 +163,9 @@ final class LockPlanner {
      * A locking read never does, nor does a transaction's first claim.
      */
     private static boolean hasRoom(PendingLocks pending, StatementKind kind, List<Lock> locks, HeldLocks held) {
-        boolean isOptional =
-                kind.isAppend() ? !pending.hasReads() : kind == StatementKind.WRITE && held.holdsAcknowledgedLocks();
+        boolean isOptional = kind.isAppend() || kind == StatementKind.LOCKING_WRITE
+                ? !pending.hasReads()
+                : kind == StatementKind.WRITE && held.holdsAcknowledgedLocks();
         return !isOptional || held.hasRoom(locks);
     }
 

@@ -41,6 +41,12 @@ final class PendingLocks {
     /** Of non-unique indexes. They take no implicit lock, because their rows do. */
     List<Lock> writtenEntries = List.of();
 
+    /** The index of the execution's first write that inserts a key or an index entry. */
+    int firstInsertIndex = Integer.MAX_VALUE;
+
+    /** They replace the locks of the keys and entries that they contain. */
+    InsertedRanges insertedRanges = InsertedRanges.EMPTY;
+
     /** The foreign key parents whose reference locks no earlier statement has requested. */
     List<Lock> references = List.of();
 
@@ -55,6 +61,9 @@ final class PendingLocks {
 
     /** Like {@link #gaps}, for NOWAIT reads. */
     List<Lock> immediateGaps = List.of();
+
+    /** Whether gaps were dropped after a search of the lock table that no barrier had preceded. */
+    boolean hasEarlyGapSearch;
 
     /** The keys and ranges of NOWAIT reads. */
     List<Lock> immediateLocks = List.of();

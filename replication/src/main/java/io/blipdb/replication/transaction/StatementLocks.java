@@ -14,7 +14,9 @@ import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockCapacity;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +116,7 @@ final class StatementLocks {
         }
     }
 
-    private boolean hasVersion6() {
+    boolean hasVersion6() {
         return data.getServices().appliedState().getClusterVersion() >= VersionRange.VERSION_6;
     }
 
@@ -131,6 +133,7 @@ final class StatementLocks {
 
     /** It takes a lock also if the transaction has locked the absent key. Further requests lock the keys that a client chose. */
     void addInsert(Access write) {
+        recordInsert();
         boolean isClaim = getKind() == StatementKind.WRITE || getKind() == StatementKind.LOCKING_WRITE;
         pending.addWrite(
                 write,
@@ -151,7 +154,26 @@ final class StatementLocks {
         holdsEarlierLocks = true;
     }
 
+    private void recordInsert() {
+        pending.firstInsertIndex = Math.min(pending.firstInsertIndex, data.getWriteCount() - 1);
+    }
+
+    /** Returns the ranges of consecutive keys that the execution has inserted, also beyond the limits of its pending locks. */
+    InsertedRanges findInsertedRanges() {
+        if (data.getWriteCount() - pending.firstInsertIndex < InsertedRanges.MIN_KEY_COUNT
+                || getKind().isSingleStatement()
+                || !hasVersion6()) {
+            return InsertedRanges.EMPTY;
+        }
+        var ranges = InsertedRanges.ofWrites(data.getTable().listWritesAfter(pending.firstInsertIndex), settings::isHeld);
+        data.recordInsertedRanges(ranges.locks());
+        return ranges;
+    }
+
     void addIndexEntry(byte[] key, boolean isInsert) {
+        if (isInsert) {
+            recordInsert();
+        }
         Lock lock = isInsert ? Lock.ofInsert(key) : Lock.ofKey(key, RowLockMode.EXCLUSIVE);
         pending.writtenEntries = PendingLocks.appendIfRoom(pending.writtenEntries, lock);
     }
@@ -186,12 +208,25 @@ final class StatementLocks {
         }
         Lock gap = Lock.ofRange(key, end, RowLockMode.SHARED);
         if (waitPolicy == LockWaitPolicy.NOWAIT) {
-            pending.immediateGaps = PendingLocks.appendIfRoom(pending.immediateGaps, gap);
+            pending.immediateGaps = appendGap(pending.immediateGaps, gap);
         } else {
-            pending.gaps = PendingLocks.appendIfRoom(pending.gaps, gap);
+            pending.gaps = appendGap(pending.gaps, gap);
         }
         // The inserter may commit between the snapshot and the search for its lock.
         addCurrentRead(new Access(AccessKind.READ, key, end, ColumnMask.EXISTENCE));
+    }
+
+    /** At the limit, the uncommitted inserts into {@code gaps} replace them. */
+    private List<Lock> appendGap(List<Lock> gaps, Lock gap) {
+        if (gaps.size() < 2 * LockSets.MAX_LOCK_COUNT) {
+            return SharedLists.append(gaps, gap);
+        }
+        pending.hasEarlyGapSearch |= !restarts.hasBarrier();
+        List<Lock> remainingGaps = new ArrayList<>(List.of(gap));
+        data.getServices().locks().getTable().listInsertLocks(settings.getLockOwner(), gaps).stream()
+                .limit(LockSets.MAX_LOCK_COUNT)
+                .forEach(insert -> remainingGaps.add(Lock.ofRange(insert.key(), insert.end(), RowLockMode.SHARED)));
+        return remainingGaps;
     }
 
     /** Adds a read without a lock that must see the latest commits. The snapshot of a single statement is current anyway. */

@@ -56,7 +56,7 @@ final class StatementValidation {
                 accesses.add(reads.get(index).toAccess());
             }
         }
-        accesses.addAll(pending.writes);
+        accesses.addAll(listLockedWrites(data, pending));
         accesses.addAll(pending.currentReads);
         accesses.addAll(pending.definitionReads);
         if (statement.getRestarts().validatesUnlockedReads()) {
@@ -72,6 +72,17 @@ final class StatementValidation {
             accesses.addAll(LockSets.omitCounterReads(listPlainReads(data), pending.writes));
         }
         return snapshot.checkCurrent(accesses);
+    }
+
+    /** A transaction may have waited for a key beyond the limit of its pending writes. */
+    private static List<Access> listLockedWrites(TransactionData data, PendingLocks pending) {
+        if (pending.writes.size() < LockSets.MAX_LOCK_COUNT || data.getPolicy().kind().isSingleStatement()) {
+            return pending.writes;
+        }
+        return concat(pending.writes, data.getTable().listWritesAfter(pending.firstInsertIndex).stream()
+                .filter(write -> write.entry().isInserted)
+                .map(Write::access)
+                .toList());
     }
 
     /** Catalog keys are left out, since a schema change then restarts the statement once. */

@@ -459,6 +459,10 @@ final class TransactionData {
         }
     }
 
+    void recordInsertedRanges(List<Lock> ranges) {
+        undoneInserts.recordRanges(ranges);
+    }
+
     /** An undone insert still locks its absent key, but no reader has to wait for its row. */
     void removeUndoneInsertFlags() {
         locks.getPending().replaceWrites(lock -> {

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.blipdb.replication.ColumnMask;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ final class UndoneInserts {
     private List<Reference> references = List.of();
     private List<byte[]> undoneKeys = List.of();
 
+    /** The locks of {@link InsertedRanges} that the transaction may hold. */
+    private Set<Lock> insertedRanges = Set.of();
+
     /** Those that the transaction may hold without a need. */
     private List<Lock> unusedLocks = List.of();
 
@@ -34,6 +38,13 @@ final class UndoneInserts {
 
     void recordReference(byte[] key, int statementStartWriteCount) {
         references = append(references, new Reference(key, statementStartWriteCount));
+    }
+
+    void recordRanges(List<Lock> ranges) {
+        if (!ranges.isEmpty()) {
+            insertedRanges = insertedRanges.isEmpty() ? new LinkedHashSet<>() : insertedRanges;
+            insertedRanges.addAll(ranges);
+        }
     }
 
     /** Precedes the rollback of {@code writes}. */
@@ -128,6 +139,14 @@ final class UndoneInserts {
                 .filter(lock -> !table.needsLock(lock))
                 .toList();
         unusedLocks = List.of();
-        return locks;
+        return insertedRanges.isEmpty() ? locks : concat(locks, takeUnusedRanges(locks));
+    }
+
+    /** Returns the ranges none of whose keys is needed, which are those that consist of {@code keyLocks}. */
+    private List<Lock> takeUnusedRanges(List<Lock> keyLocks) {
+        var unusedKeys = InsertedRanges.ofKeys(keyLocks.stream().filter(lock -> lock.flag() == LockFlag.INSERTED).map(Lock::key), _ -> false);
+        List<Lock> ranges = insertedRanges.stream().filter(unusedKeys::coversLock).toList();
+        ranges.forEach(insertedRanges::remove);
+        return ranges;
     }
 }

@@ -52,8 +52,22 @@ class LockPlannerTest {
     }
 
     @Test
-    void onlyTheFirstCountedKeyOfATableWithoutIndexesIsExplicit() {
+    void generatedKeysOfATableWithoutIndexesAreWeakAndImplicit() {
         pending.writtenKeys = createInserts(3);
+
+        for (StatementKind kind : List.of(StatementKind.APPEND, StatementKind.COUNTED_APPEND)) {
+            LockPlan plan = planLocks(kind);
+            assertThat(plan.request()).isEqualTo(createInserts(3));
+            assertThat(plan.implicitKeys()).isEqualTo(createInserts(3));
+            assertThat(plan.claims()).isEmpty();
+            assertThat(plan.excludes()).isFalse();
+        }
+    }
+
+    @Test
+    void onlyTheFirstCountedKeyIsExplicitWhileTheTableHasNoRoom() {
+        pending.writtenKeys = createInserts(3);
+        hasRoom = false;
 
         assertThat(planLocks(StatementKind.COUNTED_APPEND).request()).isEqualTo(createInserts(1));
         assertThat(planLocks(StatementKind.COUNTED_APPEND).implicitKeys()).isEqualTo(createInserts(3));

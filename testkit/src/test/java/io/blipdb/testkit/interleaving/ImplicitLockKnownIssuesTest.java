@@ -3,6 +3,8 @@ package io.blipdb.testkit.interleaving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.testkit.knownissue.ExpectedFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,15 +28,32 @@ class ImplicitLockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "implicit_locks_do_not_exclude", message = "the error of NOWAIT.*but was: 0")
     void lockingReadConflictsWithAnUncommittedInsert() {
         assertReadConflictsWithInsert("REPEATABLE READ");
     }
 
     @Test
-    @ExpectedFailure(issue = "read_committed_lock_misses_open_insert", message = "the error of NOWAIT.*but was: 0")
     void readCommittedLockingReadConflictsWithAnUncommittedInsert() {
         assertReadConflictsWithInsert("READ COMMITTED");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "read_committed_lock_misses_open_insert", message = "the read after two waits")
+    void readCommittedLockingReadWaitsForAnInsertThatFollowsItsSecondWait() {
+        cluster.executeScript(writer, "CREATE TABLE shop.seat (id INT PRIMARY KEY); BEGIN; INSERT INTO shop.seat VALUES (1)");
+        cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
+        CompletableFuture<Response> read = cluster.startStatement(reader, "SELECT id FROM shop.seat FOR UPDATE");
+
+        SimulatedConnection inserter = writer;
+        for (int id = 2; id <= 3; id++) {
+            SimulatedConnection next = cluster.openConnection(0);
+            cluster.executeScript(next, "BEGIN; INSERT INTO shop.seat VALUES (" + id + ")");
+            cluster.executeStatement(inserter, "COMMIT");
+            cluster.runUntil(read::isDone, Duration.ofMillis(100));
+            inserter = next;
+        }
+
+        assertThat(read.isDone()).as("the read after two waits has ended").isFalse();
     }
 
     private void assertReadConflictsWithInsert(String isolationLevel) {

@@ -33,13 +33,22 @@ class LockKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
     void largeInsertExcludesOnAnotherNode() {
+        assertLastInsertIsLocked(1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "large_insert_does_not_exclude", message = "the error of NOWAIT")
+    void largeInsertOfScatteredKeysExcludesOnAnotherNode() {
+        assertLastInsertIsLocked(2);
+    }
+
+    private void assertLastInsertIsLocked(int idStep) {
         String rows =
-                IntStream.range(10, 50_011).mapToObj(id -> "(" + id + ", 0)").collect(joining(","));
+                IntStream.range(10, 50_011).mapToObj(id -> "(" + id * idStep + ", 0)").collect(joining(","));
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
-        assertIsLocked(50_010);
+        assertIsLocked(50_010 * idStep);
     }
 
     /** The keys of 2,760 rows are just below the 8 MiB of the lock table. */
