@@ -10,6 +10,9 @@ The same held for the rows that a sort with `LIMIT` or a join dropped, and the s
 **Fix.** From cluster version 6, above `READ COMMITTED` and without `SKIP LOCKED`, the scan records each row in `ScannedRows`. They join the statement's request in key order, and continue in further requests beyond 10,000.
 They have the flag `OPTIONAL`, so that the table omits them if they would fill over half of it.
 
+The first version deadlocked: 39 of 245 transactions got 1213 when 18 clients scanned ranges of 12,000 rows. An execution after the grant asked for the rows that the table had omitted, while the next scan held them and waited for the range.
+A statement that keeps its range therefore takes only the rejected rows that are free.
+
 **Rejected** without being built:
 
 - Ordinary locks. Above 10,000 rows they become a range of the primary key, which blocks unrelated rows.

@@ -39,6 +39,9 @@ final class ImmediateLocks {
     private final LockOwner owner;
     private final Set<Lock> deniedLocks = new HashSet<>();
 
+    /** The optional locks that an execution has requested, and that later ones do not request again. */
+    private final Set<Lock> triedLocks = new HashSet<>();
+
     /** The locks that SKIP LOCKED was granted. A later execution may choose other rows. */
     private final List<Lock> skippingLocks = new ArrayList<>();
 
@@ -78,6 +81,23 @@ final class ImmediateLocks {
         if (data.getSettings().hasRoom(newLocks)) {
             newLocks.forEach(this::addRequiredLock);
         }
+    }
+
+    /** Takes those of the optional {@code locks} that are free. Returns null if there are none, or the table has no room. */
+    @Nullable
+    CompletableFuture<@Nullable Void> requestFreeLocks(List<Lock> locks) {
+        List<Lock> freeLocks = manager.getTable().listNewLocks(owner, locks).stream()
+                .filter(lock -> !triedLocks.contains(lock) && manager.getAvailability(owner, lock) == Availability.UNKNOWN)
+                .toList();
+        if (freeLocks.isEmpty() || !data.getSettings().hasRoom(freeLocks)) {
+            return null;
+        }
+        triedLocks.addAll(freeLocks);
+        return restarts.recordBarrier(manager.requestAvailableLocks(owner, freeLocks, freeLocks, freeLocks.size(), IGNORES_COMMITS)
+                .exceptionallyCompose(failure ->
+                        failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_TABLE_FULL
+                                ? ReplicatedTransaction.COMPLETED
+                                : CompletableFuture.<@Nullable Void>failedFuture(failure)));
     }
 
     /** Requests the pending locks of NOWAIT reads. Those that do not fit in the request stay pending. */

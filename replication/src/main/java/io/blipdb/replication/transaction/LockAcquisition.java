@@ -40,6 +40,7 @@ final class LockAcquisition {
         AWAIT_WRITERS,
         REQUEST_LOCKS,
         REQUEST_REMAINING_LOCKS,
+        REQUEST_FREE_ROWS,
         REQUEST_OPTIONAL_LOCKS,
         RESERVE_DELTA,
         LOCK_IMPLICITLY,
@@ -87,6 +88,7 @@ final class LockAcquisition {
     private Step step = Step.AWAIT_WRITERS;
     private @Nullable LockPlan plan;
     private List<Lock> remainingLocks = List.of();
+    private List<Lock> unorderedRows = List.of();
     private List<Lock> optionalInserts = List.of();
     private List<Lock> weakLocks = List.of();
     private List<Lock> deferredParents = List.of();
@@ -137,6 +139,7 @@ final class LockAcquisition {
                 case AWAIT_WRITERS -> wait = awaitWriters(restarts.hasBarrier());
                 case REQUEST_LOCKS -> wait = requestLocks();
                 case REQUEST_REMAINING_LOCKS -> wait = requestRemainingLocks(requireNonNull(plan));
+                case REQUEST_FREE_ROWS -> wait = requestFreeRows();
                 case REQUEST_OPTIONAL_LOCKS -> wait = requestOptionalLocks();
                 case RESERVE_DELTA -> {
                     if (pending.reservation != null) {
@@ -263,6 +266,7 @@ final class LockAcquisition {
         List<Lock> plainReads = statement.locksPlainReads()
                 ? LockSets.toLocks(LockSets.omitCounterReads(StatementValidation.listPlainReads(data), pending.writes))
                 : null;
+        unorderedRows = canAwaitScannedRows() ? List.of() : pending.getScannedRows().takeAwaitedLocks();
         pending.insertedRanges = statement.findInsertedRanges();
         LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
         plan = newPlan;
@@ -300,6 +304,32 @@ final class LockAcquisition {
         remainingLocks = remainingLocks.subList(locks.size(), remainingLocks.size());
         step = Step.REQUEST_REMAINING_LOCKS;
         return acquireLocks(flagScannedRows(locks), currentPlan.neededLocks(), List.of(), currentPlan.purpose());
+    }
+
+    /**
+     * Rows precede the range of their index. A transaction that waited for one while it keeps that range would deadlock with the
+     * next scan.
+     */
+    private boolean canAwaitScannedRows() {
+        List<Lock> rows = pending.listScannedRows(LockWaitPolicy.WAIT);
+        return rows.isEmpty()
+                || isSingleStatement()
+                || !pending.readRanges.stream().allMatch(settings::isHeld)
+                || (!isExecuting
+                        && !unconfirmedLocks.isEmpty()
+                        && LockSets.fitsRequest(
+                                concat(concat(unconfirmedLocks, rows), concat(pending.readKeys, pending.readRanges))));
+    }
+
+    /** Takes the scanned rows for which the statement cannot wait, as far as they are free and the table has room. */
+    private @Nullable CompletableFuture<@Nullable Void> requestFreeRows() {
+        if (unorderedRows.isEmpty()) {
+            return null;
+        }
+        List<Lock> chunk = LockSets.takeRequest(unorderedRows);
+        unorderedRows = unorderedRows.subList(chunk.size(), unorderedRows.size());
+        step = Step.REQUEST_FREE_ROWS;
+        return statement.getImmediateLocks().requestFreeLocks(chunk);
     }
 
     /** Without room it omits them. Otherwise the table decides, since further requests may be in flight. */

@@ -21,6 +21,13 @@ final class ScannedRows {
         return waitPolicy == LockWaitPolicy.WAIT ? awaitedLocks : immediateLocks;
     }
 
+    /** Removes the locks of the reads that can wait, and returns them. */
+    List<Lock> takeAwaitedLocks() {
+        List<Lock> locks = List.copyOf(awaitedLocks);
+        awaitedLocks.clear();
+        return locks;
+    }
+
     boolean isEmpty() {
         return awaitedLocks.isEmpty() && immediateLocks.isEmpty();
     }

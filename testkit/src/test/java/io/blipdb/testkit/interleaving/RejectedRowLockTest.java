@@ -93,6 +93,24 @@ class RejectedRowLockTest {
         assertThat(cluster.awaitResult(secondScan).listKeys()).containsExactly("1");
     }
 
+    /** The first scan has passed the row, which the second one holds while it waits for the range. */
+    @Test
+    void holderOfTheRangeDoesNotWaitForARejectedRow() {
+        cluster.executeScript(first, """
+                CREATE TABLE seat (id INT PRIMARY KEY, event_id INT, section INT, number INT, price INT,
+                  KEY position (event_id, section, number));
+                INSERT INTO seat VALUES (1, 2, 0, 1, 0), (2, 2, 0, 2, 0), (3, 2, 0, 1, 0)""");
+        String scan = "SELECT id FROM seat FORCE INDEX (position) WHERE event_id = 2 AND %s price = 7 FOR UPDATE";
+        cluster.executeScript(first, "BEGIN; " + scan.formatted("number = 2 AND"));
+        cluster.executeStatement(second, "BEGIN");
+        CompletableFuture<Response> secondScan = cluster.startStatement(second, scan.formatted(""));
+
+        assertError(first, scan.formatted(""), 0);
+        cluster.executeStatement(first, "COMMIT");
+
+        assertThat(cluster.awaitResult(secondScan).errorNumber()).isZero();
+    }
+
     /** The even ids belong to the scanned event. */
     @Test
     void scanBeyondOneRequestLocksOnlyItsOwnRows() {
