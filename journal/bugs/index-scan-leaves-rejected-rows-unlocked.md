@@ -3,7 +3,7 @@
 `index_scan_leaves_rejected_rows_unlocked`, **found by** an independent test of the core.
 
 **Symptom.** After `SELECT COUNT(*) ... WHERE event_id = 2 AND seat = 7 FOR UPDATE`, another session set `seat = 7` by primary key without a wait. The reader got 1213. MySQL 8.4 makes the writer wait.
-The same held for the rows that a sort with `LIMIT` or a join dropped, and the scan did not wait for their writers either.
+The same held for the rows that a sort with `LIMIT` or a join dropped, and the scan did not wait for their writers either. A `NOWAIT` scan of the primary key passed the rejected rows in another transaction's range.
 
 **Cause.** `IndexScan.fetchRow` only certified the rows of the range, and `RowLocking` locked those that passed the filter.
 

@@ -62,7 +62,7 @@ public interface Transaction extends AutoCloseable {
     boolean lockRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);
 
     /**
-     * Locks a row that a scan of a secondary index has reached, and that its filter may reject. Unlike {@link #lockRow} it certifies
+     * Locks a row that a scan has reached, and that its filter may reject. Unlike {@link #lockRow} it certifies
      * nothing, and omits the lock rather than widen it if the lock table has no room. {@code waitPolicy} is not SKIP_LOCKED.
      */
     void lockScannedRow(byte[] key, LockMode mode, LockWaitPolicy waitPolicy);

@@ -74,7 +74,11 @@ final class LockScheduler {
 
         holder.requestId = request.requestId();
         holder.isInstant = request.isInstant() && !holder.hasLocks();
-        acquireEach(holder, capacity.fitRequest(holder, request.locks(), rules.version()), request.releasedLocks(), updateLock);
+        acquireEach(
+                holder,
+                capacity.fitRequest(holder, request.locks(), rules.version()),
+                request.releasedLocks(),
+                updateLock);
     }
 
     /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */

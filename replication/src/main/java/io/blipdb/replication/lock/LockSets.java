@@ -67,8 +67,11 @@ public final class LockSets {
             return locks;
         }
         List<Lock> merged = new ArrayList<>(locks.size() + optionalLocks.size());
-        for (Lock lock : sortLocks(Stream.concat(locks.stream(), optionalLocks.stream()).toList())) {
-            if (merged.isEmpty() || !optionalLocks.contains(lock) || !merged.getLast().covers(lock)) {
+        for (Lock lock :
+                sortLocks(Stream.concat(locks.stream(), optionalLocks.stream()).toList())) {
+            if (merged.isEmpty()
+                    || !optionalLocks.contains(lock)
+                    || !merged.getLast().covers(lock)) {
                 merged.add(lock);
             }
         }

@@ -205,7 +205,9 @@ public final class LockTableReader {
         visitConflicts(
                 owner.id,
                 reads,
-                (holder, lock) -> lock.flag() == LockFlag.INSERTED && holder.firstGrantSeqno <= maxSeqno && locksByHolder.putIfAbsent(holder, lock) == null);
+                (holder, lock) -> lock.flag() == LockFlag.INSERTED
+                        && holder.firstGrantSeqno <= maxSeqno
+                        && locksByHolder.putIfAbsent(holder, lock) == null);
         return List.copyOf(locksByHolder.values());
     }
 

@@ -74,7 +74,10 @@ final class ImmediateLocks {
 
     /** Adds the {@code locks} on the rows that a NOWAIT read has rejected, as far as they leave half of the table to others. */
     void addScannedRows(List<Lock> locks) {
-        List<Lock> newLocks = manager.getTable().listNewLocks(owner, locks);
+        Set<Lock> missingLocks = new HashSet<>(manager.getTable().listNewLocks(owner, locks));
+        List<Lock> newLocks = LockSets.mergeLocks(statement.getPending().immediateLocks, missingLocks).stream()
+                .filter(missingLocks::contains)
+                .toList();
         if (newLocks.stream().anyMatch(deniedLocks::contains)) {
             throw refuseLockedRow();
         }
@@ -87,17 +90,19 @@ final class ImmediateLocks {
     @Nullable
     CompletableFuture<@Nullable Void> requestFreeLocks(List<Lock> locks) {
         List<Lock> freeLocks = manager.getTable().listNewLocks(owner, locks).stream()
-                .filter(lock -> !triedLocks.contains(lock) && manager.getAvailability(owner, lock) == Availability.UNKNOWN)
+                .filter(lock ->
+                        !triedLocks.contains(lock) && manager.getAvailability(owner, lock) == Availability.UNKNOWN)
                 .toList();
         if (freeLocks.isEmpty() || !data.getSettings().hasRoom(freeLocks)) {
             return null;
         }
         triedLocks.addAll(freeLocks);
-        return restarts.recordBarrier(manager.requestAvailableLocks(owner, freeLocks, freeLocks, freeLocks.size(), IGNORES_COMMITS)
-                .exceptionallyCompose(failure ->
-                        failure instanceof TransactionException exception && exception.getReason() == Reason.LOCK_TABLE_FULL
-                                ? ReplicatedTransaction.COMPLETED
-                                : CompletableFuture.<@Nullable Void>failedFuture(failure)));
+        return restarts.recordBarrier(manager.requestAvailableLocks(
+                        owner, freeLocks, freeLocks, freeLocks.size(), IGNORES_COMMITS)
+                .exceptionallyCompose(failure -> failure instanceof TransactionException exception
+                                && exception.getReason() == Reason.LOCK_TABLE_FULL
+                        ? ReplicatedTransaction.COMPLETED
+                        : CompletableFuture.<@Nullable Void>failedFuture(failure)));
     }
 
     /** Requests the pending locks of NOWAIT reads. Those that do not fit in the request stay pending. */

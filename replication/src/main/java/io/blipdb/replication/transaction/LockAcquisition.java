@@ -266,7 +266,8 @@ final class LockAcquisition {
         List<Lock> plainReads = statement.locksPlainReads()
                 ? LockSets.toLocks(LockSets.omitCounterReads(StatementValidation.listPlainReads(data), pending.writes))
                 : null;
-        unorderedRows = canAwaitScannedRows() ? List.of() : pending.getScannedRows().takeAwaitedLocks();
+        unorderedRows =
+                canAwaitScannedRows() ? List.of() : pending.getScannedRows().takeAwaitedLocks();
         pending.insertedRanges = statement.findInsertedRanges();
         LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
         plan = newPlan;
@@ -373,7 +374,8 @@ final class LockAcquisition {
         }
         optionalInserts = optionalInserts.subList(chunk.size(), optionalInserts.size());
         step = Step.REQUEST_OPTIONAL_LOCKS;
-        List<Lock> request = statement.hasVersion6() ? locks.stream().map(Lock::toOptional).toList() : locks;
+        List<Lock> request =
+                statement.hasVersion6() ? locks.stream().map(Lock::toOptional).toList() : locks;
         return acquireLocks(request, locks, List.of(), requireNonNull(plan).purpose());
     }
 

@@ -91,13 +91,16 @@ final class LockPlanner {
                 omitsHeldLocks,
                 !mayBeWeak ? null : kind.isAppend() ? claimedReads : concat(claimedReads, singleKeys),
                 excludes && isLarge ? listInserts(locksKeys ? List.of() : keys, entries) : List.of(),
-                concat(locksReads ? List.of() : pending.readKeys, locksKeys && !onlyAppendsKeys ? List.of() : toImplicitLocks(singleKeys)),
+                concat(
+                        locksReads ? List.of() : pending.readKeys,
+                        locksKeys && !onlyAppendsKeys ? List.of() : toImplicitLocks(singleKeys)),
                 locksReads ? List.of() : pending.readRanges,
                 excludes ? (isLarge ? entries : List.of()) : concat(singleEntries, scanned));
     }
 
     /** Without inserted ranges, a lack of room makes all locks of the statement implicit instead. */
-    private static boolean canRequireWrites(List<Lock> writes, PendingLocks pending, StatementKind kind, HeldLocks held) {
+    private static boolean canRequireWrites(
+            List<Lock> writes, PendingLocks pending, StatementKind kind, HeldLocks held) {
         return writes.size() <= MAX_REQUIRED_COUNT
                 && (pending.insertedRanges.locks().isEmpty() || hasRoom(pending, kind, writes, held));
     }
@@ -163,7 +166,7 @@ final class LockPlanner {
      * A locking read never does, nor does a transaction's first claim.
      */
     private static boolean hasRoom(PendingLocks pending, StatementKind kind, List<Lock> locks, HeldLocks held) {
-        boolean isOptional = kind.isAppend() || kind == StatementKind.LOCKING_WRITE
+        boolean isOptional = (kind.isAppend() || kind == StatementKind.LOCKING_WRITE)
                 ? !pending.hasReads()
                 : kind == StatementKind.WRITE && held.holdsAcknowledgedLocks();
         return !isOptional || held.hasRoom(locks);

@@ -31,7 +31,7 @@ final class PendingLocks {
     /** Includes the table locks. */
     List<Lock> readRanges = List.of();
 
-    /** Null unless a locking read has scanned a secondary index. */
+    /** Null unless a locking read has scanned rows that no range may cover. */
     @Nullable
     ScannedRows scannedRows;
 

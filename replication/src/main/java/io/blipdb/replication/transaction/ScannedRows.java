@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The locks on the rows that one execution has reached through a secondary index, apart from those of its result. They are
+ * The locks on the rows that one execution has scanned, apart from those of its result or of an awaited range. They are
  * optional, since a range in their place would lock unrelated rows. Certification alone covers the rows beyond the limits.
  */
 final class ScannedRows {

@@ -165,7 +165,8 @@ final class StatementLocks {
                 || !hasVersion6()) {
             return InsertedRanges.EMPTY;
         }
-        var ranges = InsertedRanges.ofWrites(data.getTable().listWritesAfter(pending.firstInsertIndex), settings::isHeld);
+        var ranges =
+                InsertedRanges.ofWrites(data.getTable().listWritesAfter(pending.firstInsertIndex), settings::isHeld);
         data.recordInsertedRanges(ranges.locks());
         return ranges;
     }

@@ -76,13 +76,16 @@ final class StatementValidation {
 
     /** A transaction may have waited for a key beyond the limit of its pending writes. */
     private static List<Access> listLockedWrites(TransactionData data, PendingLocks pending) {
-        if (pending.writes.size() < LockSets.MAX_LOCK_COUNT || data.getPolicy().kind().isSingleStatement()) {
+        if (pending.writes.size() < LockSets.MAX_LOCK_COUNT
+                || data.getPolicy().kind().isSingleStatement()) {
             return pending.writes;
         }
-        return concat(pending.writes, data.getTable().listWritesAfter(pending.firstInsertIndex).stream()
-                .filter(write -> write.entry().isInserted)
-                .map(Write::access)
-                .toList());
+        return concat(
+                pending.writes,
+                data.getTable().listWritesAfter(pending.firstInsertIndex).stream()
+                        .filter(write -> write.entry().isInserted)
+                        .map(Write::access)
+                        .toList());
     }
 
     /** Catalog keys are left out, since a schema change then restarts the statement once. */

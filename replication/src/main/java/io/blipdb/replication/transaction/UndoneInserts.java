@@ -144,8 +144,13 @@ final class UndoneInserts {
 
     /** Returns the ranges none of whose keys is needed, which are those that consist of {@code keyLocks}. */
     private List<Lock> takeUnusedRanges(List<Lock> keyLocks) {
-        var unusedKeys = InsertedRanges.ofKeys(keyLocks.stream().filter(lock -> lock.flag() == LockFlag.INSERTED).map(Lock::key), _ -> false);
-        List<Lock> ranges = insertedRanges.stream().filter(unusedKeys::coversLock).toList();
+        var unusedKeys = InsertedRanges.ofKeys(
+                keyLocks.stream()
+                        .filter(lock -> lock.flag() == LockFlag.INSERTED)
+                        .map(Lock::key),
+                _ -> false);
+        List<Lock> ranges =
+                insertedRanges.stream().filter(unusedKeys::coversLock).toList();
         ranges.forEach(insertedRanges::remove);
         return ranges;
     }

@@ -269,6 +269,7 @@ class LockTableTest {
     /** Each origin has seen room for its 3 MB of keys. */
     @Test
     void simultaneousRequestsLoseOnlyTheirOptionalLocks() {
+        List<Integer> expectedCounts = List.of(1000, (4 << 20) / 3000 - 1000, 1, 1);
         var table = new LockTable(KeyLocks.DEFAULT_BUCKET_COUNT, NO_LISTENER);
         for (int id = 0; id < 4; id++) {
             List<Lock> locks = createLongKeyLocks(1000 * id, 1000);
@@ -277,7 +278,8 @@ class LockTableTest {
 
             applyCommand(table, new LockCommand.Acquire(id, 1, OwnerIdentity.NONE, false, request));
 
-            assertThat(requireNonNull(table.findHolder(id)).getLocks()).isEqualTo(id == 0 ? locks : locks.subList(0, 1));
+            assertThat(requireNonNull(table.findHolder(id)).getLocks())
+                    .isEqualTo(locks.subList(0, expectedCounts.get(id)));
         }
     }
 

@@ -40,7 +40,8 @@ class ImplicitLockKnownIssuesTest {
     @Test
     @ExpectedFailure(issue = "read_committed_lock_misses_open_insert", message = "the read after two waits")
     void readCommittedLockingReadWaitsForAnInsertThatFollowsItsSecondWait() {
-        cluster.executeScript(writer, "CREATE TABLE shop.seat (id INT PRIMARY KEY); BEGIN; INSERT INTO shop.seat VALUES (1)");
+        cluster.executeScript(
+                writer, "CREATE TABLE shop.seat (id INT PRIMARY KEY); BEGIN; INSERT INTO shop.seat VALUES (1)");
         cluster.executeScript(reader, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN");
         CompletableFuture<Response> read = cluster.startStatement(reader, "SELECT id FROM shop.seat FOR UPDATE");
 

@@ -55,7 +55,8 @@ class ImportLockTest {
     @CsvSource({"SERIALIZABLE", "READ COMMITTED"})
     void readersSeeExactlyTheInsertedKeys(String isolationLevel) {
         cluster.executeStatement(importer, "INSERT INTO seat VALUES (300, 0)");
-        cluster.executeScript(importer, "BEGIN; " + formatInsert(IntStream.range(0, 900).filter(id -> id % 300 != 0)));
+        cluster.executeScript(
+                importer, "BEGIN; " + formatInsert(IntStream.range(0, 900).filter(id -> id % 300 != 0)));
         cluster.executeScript(other, "SET TRANSACTION ISOLATION LEVEL " + isolationLevel + "; BEGIN");
 
         assertError(other, "SELECT buyer FROM seat WHERE id > 700 FOR UPDATE NOWAIT", Response.LOCK_NOT_AVAILABLE);
@@ -100,7 +101,8 @@ class ImportLockTest {
     @Test
     void claimKeepsItsLocksIfOtherRequestsHalfFillTheTableFirst() {
         cluster.executeStatement(importer, formatInsert(IntStream.range(0, 300)));
-        cluster.executeScript(importer, "BEGIN; SELECT COUNT(buyer) FROM seat FORCE INDEX (PRIMARY) WHERE id < 300 FOR UPDATE");
+        cluster.executeScript(
+                importer, "BEGIN; SELECT COUNT(buyer) FROM seat FORCE INDEX (PRIMARY) WHERE id < 300 FOR UPDATE");
         Runnable resume = cluster.stallApply(0);
         fillHalfOfLockTable();
         cluster.executeStatement(importer, "UPDATE seat SET buyer = -buyer - 1 WHERE id < 300");

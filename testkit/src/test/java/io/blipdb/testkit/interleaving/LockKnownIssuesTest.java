@@ -44,8 +44,9 @@ class LockKnownIssuesTest {
     }
 
     private void assertLastInsertIsLocked(int idStep) {
-        String rows =
-                IntStream.range(10, 50_011).mapToObj(id -> "(" + id * idStep + ", 0)").collect(joining(","));
+        String rows = IntStream.range(10, 50_011)
+                .mapToObj(id -> "(" + id * idStep + ", 0)")
+                .collect(joining(","));
         cluster.executeStatement(writer, "INSERT INTO d.stock VALUES " + rows);
 
         assertIsLocked(50_010 * idStep);

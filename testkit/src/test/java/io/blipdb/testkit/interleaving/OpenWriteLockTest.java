@@ -105,7 +105,8 @@ class OpenWriteLockTest {
         List<SimulatedConnection> inserters = IntStream.rangeClosed(1, 4)
                 .mapToObj(id -> {
                     SimulatedConnection inserter = cluster.openConnection(0);
-                    cluster.executeScript(inserter, "BEGIN; INSERT INTO shop.seat VALUES (%d, %d)".formatted(id, id + 1));
+                    cluster.executeScript(
+                            inserter, "BEGIN; INSERT INTO shop.seat VALUES (%d, %d)".formatted(id, id + 1));
                     return inserter;
                 })
                 .toList();

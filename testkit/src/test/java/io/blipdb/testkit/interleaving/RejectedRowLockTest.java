@@ -77,6 +77,16 @@ class RejectedRowLockTest {
         assertThat(cluster.awaitResult(scan).listKeys()).containsExactly("3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"id > 0, 3572", "id > 3, 0"})
+    void nowaitScanOfThePrimaryKeyFailsForARejectedRowInALockedRange(String condition, int expectedError) {
+        cluster.executeScript(first, "BEGIN; SELECT seat FROM booking WHERE id < 3 FOR UPDATE");
+        cluster.executeStatement(second, "BEGIN");
+
+        assertError(
+                second, "SELECT id FROM booking WHERE " + condition + " AND seat = 4 FOR UPDATE NOWAIT", expectedError);
+    }
+
     @Test
     void scansThatRejectTheRowsOfEachOtherDoNotDeadlock() {
         SimulatedConnection third = cluster.openConnection(2);

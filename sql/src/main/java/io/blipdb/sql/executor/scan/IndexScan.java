@@ -154,12 +154,17 @@ public record IndexScan(
         return access.isLocking() && transaction.getIsolationLevel() == IsolationLevel.READ_COMMITTED;
     }
 
-    /** As in InnoDB, a shared read that needs only the entries of an index does not lock their rows. */
+    /**
+     * As in InnoDB, a shared read that needs only the entries of a secondary index does not lock their rows. The range of a primary
+     * key includes them, but NOWAIT does not get one that overlaps another.
+     */
     private boolean locksRejectedRows(Transaction transaction) {
-        return !layout.getIndex().isPrimary()
-                && access.waitPolicy() != LockWaitPolicy.SKIP_LOCKED
-                && !omitsGapLocks(transaction)
-                && (fetchesRow || access.lockMode() == LockMode.EXCLUSIVE);
+        if (access.waitPolicy() == LockWaitPolicy.SKIP_LOCKED || omitsGapLocks(transaction)) {
+            return false;
+        }
+        return layout.getIndex().isPrimary()
+                ? access.waitPolicy() == LockWaitPolicy.NOWAIT
+                : fetchesRow || access.lockMode() == LockMode.EXCLUSIVE;
     }
 
     private boolean readEntries(
