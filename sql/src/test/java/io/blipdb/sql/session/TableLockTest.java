@@ -1,5 +1,6 @@
 package io.blipdb.sql.session;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.sql.testing.TestConnection;
@@ -7,6 +8,7 @@ import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +99,7 @@ class TableLockTest {
     @Test
     void writerOfALockedTableFailsInsteadOfWaitingWithItsRowLocks() {
         other.execute("SET lock_wait_timeout = 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-        other.execute("BEGIN; INSERT INTO price VALUES (1)");
+        insertPricesWithImplicitLocks();
         holder.execute("LOCK TABLES price WRITE");
 
         assertThat(other.getErrorNumber("SELECT * FROM price")).isEqualTo(1213);
@@ -115,7 +117,7 @@ class TableLockTest {
 
     @Test
     void writeFromBeforeLockCannotCommitDuringIt() {
-        other.execute("BEGIN; INSERT INTO price VALUES (1)");
+        insertPricesWithImplicitLocks();
         holder.execute("LOCK TABLES price WRITE");
         assertThat(other.getErrorNumber("COMMIT")).isEqualTo(1213);
     }
@@ -236,7 +238,7 @@ class TableLockTest {
 
     @Test
     void writeFromBeforeGlobalReadLockCannotCommitDuringIt() {
-        other.execute("BEGIN; INSERT INTO price VALUES (1)");
+        insertPricesWithImplicitLocks();
         holder.execute("FLUSH TABLES WITH READ LOCK");
         assertThat(other.commitWithoutReplay()).isEqualTo(1213);
     }
@@ -254,5 +256,23 @@ class TableLockTest {
         other.execute(sql);
         assertThat(other.query("SHOW INDEX FROM price")).hasSize(1);
         assertThat(TestConnection.getErrorNumber(change)).isZero();
+    }
+
+    @Test
+    void lockWaitsForAnInsertIntoATableWithoutKey() {
+        other.execute("BEGIN; INSERT INTO price VALUES (1); SELECT * FROM parent FOR UPDATE");
+
+        assertThat(holder.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES price WRITE")).isEqualTo(1205);
+        assertThat(other.getErrorNumber("COMMIT")).isZero();
+    }
+
+    /** Begins a transaction of {@code other} whose locks no table lock waits for, since the lock table was half full. */
+    private void insertPricesWithImplicitLocks() {
+        holder.execute("ALTER TABLE price ADD KEY (id); CREATE TABLE item (name VARBINARY(3000) PRIMARY KEY); BEGIN");
+        holder.execute(IntStream.range(0, 1500)
+                .mapToObj(id -> "(RPAD(" + id + ", 3000, 'x'))")
+                .collect(joining(",", "INSERT INTO item VALUES ", "")));
+        other.execute("BEGIN; INSERT INTO price VALUES (0)" + ", (0)".repeat(98));
+        holder.execute("ROLLBACK");
     }
 }
