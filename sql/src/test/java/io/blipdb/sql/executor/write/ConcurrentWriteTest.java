@@ -148,14 +148,14 @@ class ConcurrentWriteTest {
             INSERT INTO events (id) VALUES (2); INSERT INTO events (id) VALUES (3) | 2
             INSERT INTO events (id) VALUES (2); DELETE FROM events WHERE id = 1 | 2
             INSERT INTO orders (event_id) VALUES (1) | 1
-            INSERT INTO journal VALUES (1) | 0
+            INSERT INTO journal VALUES (1) | 1
             INSERT INTO notes (note) VALUES (1) | 1
-            INSERT INTO notes (note) VALUES (1); INSERT INTO notes (note) VALUES (2) | 1
+            INSERT INTO notes (note) VALUES (1); INSERT INTO notes (note) VALUES (2) | 2
             INSERT INTO notes (note) VALUES (1); INSERT INTO events (id) VALUES (2) | 2
             SELECT * FROM events WHERE id = 1 FOR UPDATE; DELETE FROM orders; INSERT INTO events (id) VALUES (2) | 3
             SELECT * FROM events WHERE id = 1 FOR UPDATE; UPDATE events SET remaining = 0 WHERE id = 1 | 1
             """)
-    void writeLocksExplicitlyUnlessItsKeysAreGeneratedOrLocked(String statements, int expectedRequestCount) {
+    void writeLocksExplicitlyUnlessItsKeysAreLocked(String statements, int expectedRequestCount) {
         first.execute("CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, note INT)");
         first.execute("CREATE TABLE journal (note INT); INSERT INTO journal VALUES (0)");
         first.execute("INSERT INTO orders (note) VALUES (0); INSERT INTO notes (note) VALUES (0)");
