@@ -1,6 +1,7 @@
 package io.blipdb.replication.transaction;
 
 import static io.blipdb.replication.transaction.SharedLists.append;
+import static io.blipdb.replication.transaction.SharedLists.concat;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.stream.Collectors.toCollection;
 
@@ -203,6 +204,11 @@ final class PendingLocks {
         if (!writes.isEmpty()) {
             writes.removeIf(write -> replacer.apply(Lock.of(write)) == null);
         }
+    }
+
+    /** Returns the locks of its reads, and of the rows and unique keys that it writes. */
+    List<Lock> listRowLocks() {
+        return concat(concat(readKeys, readRanges), concat(writtenKeys, listScannedRows(LockWaitPolicy.WAIT)));
     }
 
     boolean hasReads() {

@@ -19,7 +19,9 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.ContentionTracker;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockTableReader;
 import io.blipdb.replication.snapshot.SharedSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -220,18 +222,31 @@ final class TransactionStatements implements StatementControl {
                     && !settings.getPolicy().kind().isSingleStatement()) {
                 getData().omitRejectedRows();
             }
+            PendingLocks pending = getData().getStatementLocks().getPending();
+            List<Lock> gaps = pending.gaps;
             CompletableFuture<@Nullable Void> confirmation = getData().acquireLocksAndValidate();
             return speculative && !hasWrites() && !getData().getStatementLocks().followsLogRound()
-                    ? snapshot.continueAfter(confirmation, this::confirmSpeculativeReads)
+                    ? snapshot.continueAfter(confirmation, () -> confirmSpeculativeReads(pending, gaps))
                     : confirmation;
         } catch (RestartStatementException | TransactionException failure) {
             return CompletableFuture.<@Nullable Void>failedFuture(failure);
         }
     }
 
-    private CompletableFuture<@Nullable Void> confirmSpeculativeReads() {
+    /** The lock table may have been as outdated as the snapshot, so it is searched again for {@code pending} and its {@code gaps}. */
+    private CompletableFuture<@Nullable Void> confirmSpeculativeReads(PendingLocks pending, List<Lock> gaps) {
         endLastStatement();
-        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getTable());
+        LockTableReader table = services.locks().getTable();
+        LockOwner owner = settings.getLockOwner();
+        return snapshot.advanceAfter(snapshot.requestBarrier(), getData().getTable())
+                .<@Nullable Void>thenApply(_ -> {
+                    if (pending.listRowLocks().stream().anyMatch(lock -> table.hasConflictingHolder(owner, lock))
+                            || !table.listInsertLocks(owner, gaps).isEmpty()) {
+                        throw new TransactionException(
+                                TransactionException.Reason.CONFLICT, "A speculative statement has missed a row lock");
+                    }
+                    return null;
+                });
     }
 
     @Override

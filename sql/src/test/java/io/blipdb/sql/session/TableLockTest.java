@@ -262,7 +262,8 @@ class TableLockTest {
     void lockWaitsForAnInsertIntoATableWithoutKey() {
         other.execute("BEGIN; INSERT INTO price VALUES (1); SELECT * FROM parent FOR UPDATE");
 
-        assertThat(holder.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES price WRITE")).isEqualTo(1205);
+        assertThat(holder.getErrorNumber("SET lock_wait_timeout = 1; LOCK TABLES price WRITE"))
+                .isEqualTo(1205);
         assertThat(other.getErrorNumber("COMMIT")).isZero();
     }
 

@@ -103,6 +103,27 @@ class UncommittedInsertTest {
         assertThat(cluster.awaitResult(waitingRead).rows()).hasSize(1);
     }
 
+    /** After its commit, the node of the writer starts an autocommit statement without a barrier. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM seat WHERE id = 9 FOR UPDATE | INSERT INTO seat VALUES (9, 0, 0)
+            SELECT id FROM seat WHERE id = 9 FOR UPDATE | DELETE FROM seat WHERE id = 9 AND price = 7
+            INSERT INTO seat VALUES (3, 7, 0) | DELETE FROM seat WHERE id = 3
+            """)
+    void autocommitWriteWithoutEffectWaitsForALockThatItsNodeHasNotApplied(String lock, String write) {
+        cluster.executeScript(
+                writer,
+                "COMMIT; SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE seat SET price = 1 WHERE id = 1");
+        Runnable resume = cluster.stallApply(0);
+        cluster.executeScript(reader, "BEGIN; " + lock);
+        CompletableFuture<Response> response = writer.submitStatement(write);
+        cluster.runLogRound();
+
+        resume.run();
+
+        assertThat(cluster.awaitResult(response).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
     @Test
     void nowaitLocksARangeWithALockedAbsentKey() {
         cluster.executeStatement(writer, "SELECT id FROM seat WHERE id = 5 FOR UPDATE");
