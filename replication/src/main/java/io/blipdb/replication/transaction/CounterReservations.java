@@ -22,10 +22,12 @@ import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
+import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
 import io.blipdb.replication.transaction.TransactionSnapshot.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -143,15 +145,58 @@ final class CounterReservations {
                         readMask);
     }
 
-    boolean hasRoom(Claim claim) {
-        return manager.getTable().hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
+    /**
+     * Returns false if the statement has to lock the row of {@code claim}. Only stored programs add several deltas. Each reservation
+     * takes a round, so a further one is only for another hot counter of a single statement.
+     */
+    boolean admitsClaim(Claim claim) {
+        byte[] key = claim.delta().key();
+        PendingLocks pending = data.getStatementLocks().getPending();
+        return (pending.reservation == null
+                        || (settings.getPolicy().kind().isSingleStatement()
+                                && isHotCounter(key)
+                                && concat(List.of(pending.reservation), pending.furtherReservations).stream()
+                                        .noneMatch(other -> other.lock().containsKey(key))))
+                && manager.getTable().hasRoomForOptionalLocks(settings.getLockOwner(), listLocks(claim));
+    }
+
+    void addClaim(Claim claim) {
+        PendingLocks pending = data.getStatementLocks().getPending();
+        if (pending.reservation == null) {
+            pending.reservation = claim;
+        } else {
+            pending.furtherReservations = append(pending.furtherReservations, claim);
+        }
     }
 
     /**
-     * Runs {@code nextStep} once {@code claim} is reserved, or throws {@code restart} if its guard has become false. The request
-     * releases {@code replacedLocks}.
+     * Runs {@code nextStep} once {@code claim} and the further ones are reserved, in key order, or throws {@code restart} if a guard
+     * has become false. The first request releases {@code replacedLocks}.
      */
     CompletableFuture<@Nullable Void> reserveDelta(
+            Claim claim, List<Lock> replacedLocks, Supplier<RestartStatementException> restart, Step nextStep) {
+        List<Claim> further = data.getStatementLocks().getPending().furtherReservations;
+        if (further.isEmpty()) {
+            return reserveClaim(claim, replacedLocks, restart, nextStep);
+        }
+        List<Claim> claims = concat(List.of(claim), further).stream()
+                .sorted(Comparator.comparing(Claim::lock, Lock.KEY_ORDER))
+                .toList();
+        return reserveClaims(claims, replacedLocks, restart, nextStep);
+    }
+
+    private CompletableFuture<@Nullable Void> reserveClaims(
+            List<Claim> claims, List<Lock> replacedLocks, Supplier<RestartStatementException> restart, Step nextStep) {
+        return claims.isEmpty()
+                ? nextStep.runStep()
+                : reserveClaim(
+                        claims.getFirst(),
+                        replacedLocks,
+                        restart,
+                        () -> reserveClaims(claims.subList(1, claims.size()), List.of(), restart, nextStep));
+    }
+
+    private CompletableFuture<@Nullable Void> reserveClaim(
             Claim claim, List<Lock> replacedLocks, Supplier<RestartStatementException> restart, Step nextStep) {
         Lock heldLock = manager.getTable().findHeldReservation(settings.getLockOwner(), claim.lock());
         var attempt = new Attempt(
@@ -244,6 +289,30 @@ final class CounterReservations {
         }
     }
 
+    /**
+     * Returns the contended rows that precede the counter of {@code claim} in the order of a request. A single statement requests
+     * its other locks after its reservation, and would deadlock with one that reserves those rows and locks this counter.
+     */
+    private List<Lock> listPrecedingLocks(Claim claim) {
+        PendingLocks pending = data.getStatementLocks().getPending();
+        Lock increment = claim.lock().withEscrow(null);
+        List<Lock> locks = List.of();
+        for (Lock lock : concat(pending.readKeys, pending.writtenKeys)) {
+            if (!increment.containsKey(lock.key()) && services.contention().isContended(lock.key())) {
+                locks = append(locks, lock);
+            }
+        }
+        if (locks.isEmpty()) {
+            return locks;
+        }
+        return ForeignKeyOrder.sortLocks(
+                        LockSets.coverLocks(append(locks, increment)),
+                        settings.getPolicy().children())
+                .stream()
+                .takeWhile(lock -> !lock.containsKey(increment.key()))
+                .toList();
+    }
+
     private static List<Lock> listLocks(Claim claim) {
         return List.of(claim.lock().withEscrow(null), claim.lock());
     }
@@ -280,11 +349,15 @@ final class CounterReservations {
 
         CompletableFuture<@Nullable Void> publishReservation(List<Lock> replacedLocks) {
             recordUse();
-            List<Lock> locks = listLocks(claim);
-            LockPurpose purpose =
-                    settings.getPolicy().kind().isSingleStatement() ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION;
+            boolean isSingleStatement = settings.getPolicy().kind().isSingleStatement();
+            List<Lock> locks = concat(isSingleStatement ? listPrecedingLocks(claim) : List.of(), listLocks(claim));
             CompletableFuture<@Nullable Void> grant = manager.acquireLocks(
-                    owner, locks, locks.subList(0, 1), replacedLocks, purpose, settings.getLockWaitTimeoutNanos());
+                    owner,
+                    locks,
+                    locks.subList(0, locks.size() - 1),
+                    replacedLocks,
+                    isSingleStatement ? LockPurpose.PROGRESS : LockPurpose.EXCLUSION,
+                    settings.getLockWaitTimeoutNanos());
             return continueAfter(
                     grant == null ? null : snapshot.recordBarrier(queue.watchRequest(grant)),
                     this::checkAllReservations);

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.blipdb.replication.LockPolicy;
+import io.blipdb.replication.LockWaitPolicy;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockFlag;
@@ -20,14 +21,34 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The locks that an autocommit statement has needed before a NOWAIT or SKIP LOCKED read. They must be explicit: the holder of
- * one would otherwise find the rows of that read locked, by a statement that has yet to wait for it.
- */
+/** Acquires the locks that an autocommit statement has needed so far, explicitly and ahead of its {@link LockAcquisition}. A request restarts it. */
 final class EarlierLocks {
     private EarlierLocks() {}
 
-    static void acquireLocks(TransactionData data) {
+    /**
+     * Follows the first execution of a statement that has lost a deadlock. The usual steps would wait for the holders of its
+     * parents and rows one after another, and keep the references meanwhile.
+     */
+    static void acquireLocksOfRetry(TransactionData data) {
+        LockPolicy policy = data.getPolicy();
+        if (policy.order() == LockPolicy.Order.ACCESSES
+                && policy.kind().isSingleStatement()
+                && !data.getSettings().getLockOwner().hasSentCommand()
+                && data.getStatementLocks().getRestarts().isAllowed()) {
+            PendingLocks pending = data.getStatementLocks().getPending();
+            ForeignKeyOrder.omitLockedParents(pending);
+            if (!pending.locksTables && pending.immediateLocks.isEmpty()) {
+                acquireLocks(data, true);
+            }
+        }
+    }
+
+    /** Precedes a NOWAIT or SKIP LOCKED read. The holder of an earlier lock would otherwise find the rows of that read locked. */
+    static void acquireLocksBeforeRead(TransactionData data) {
+        acquireLocks(data, false);
+    }
+
+    private static void acquireLocks(TransactionData data, boolean includesReferences) {
         PendingLocks pending = data.getStatementLocks().getPending();
         TransactionSettings settings = data.getSettings();
         LockManager manager = data.getServices().locks();
@@ -43,6 +64,13 @@ final class EarlierLocks {
                 manager.getTable().listBlocked(owner, requireNonNull(keysByExclusion.get(false))));
         List<Lock> locks =
                 LockSets.coverLocks(manager.getTable().listNewLocks(owner, concat(keys, pending.readRanges)));
+        List<Lock> scannedRows = manager.getTable().listNewLocks(owner, pending.listScannedRows(LockWaitPolicy.WAIT));
+        if (!scannedRows.isEmpty() && LockSets.fitsRequest(concat(locks, scannedRows))) {
+            locks = LockSets.coverLocks(concat(locks, scannedRows));
+        }
+        if (includesReferences) {
+            locks = LockPlanner.addReferences(locks, pending, settings);
+        }
         if (locks.isEmpty()) {
             return;
         }

@@ -1,9 +1,13 @@
 package io.blipdb.replication.transaction;
 
+import static io.blipdb.replication.transaction.SharedLists.concat;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.blipdb.replication.ChildKeyspaces;
+import io.blipdb.replication.RowKey;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +39,23 @@ final class ForeignKeyOrder {
         var order = new ForeignKeyOrder(locks, children);
         order.locksByKeyspace.keySet().forEach(order::addAfterParents);
         return order.sortedLocks;
+    }
+
+    /**
+     * Omits the references to parents that a single statement locks itself. Those would precede its locks on the parents, and two
+     * statements that had referred to two parents would each wait for the other's reference.
+     */
+    static void omitLockedParents(PendingLocks pending) {
+        if (pending.references.isEmpty()) {
+            return;
+        }
+        Set<RowKey> lockedKeys = new HashSet<>();
+        for (Lock lock : concat(pending.readKeys, pending.writtenKeys)) {
+            if (lock.flag() == LockFlag.NONE) {
+                lockedKeys.add(new RowKey(lock.key()));
+            }
+        }
+        pending.references.removeIf(reference -> lockedKeys.contains(new RowKey(reference.key())));
     }
 
     private void addAfterParents(int keyspaceId) {

@@ -112,6 +112,9 @@ final class LockAcquisition {
         weakLocks = List.of();
         deferredParents = List.of();
         isExecuting = executes;
+        if (isSingleStatement()) {
+            ForeignKeyOrder.omitLockedParents(pending);
+        }
         return continueAfter(statement.hasOutdatedDefinition() ? restartOnLatestDefinitions() : null);
     }
 

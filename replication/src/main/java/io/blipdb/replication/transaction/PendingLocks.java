@@ -81,8 +81,11 @@ final class PendingLocks {
     /** The catalog records that define the keys of the other locks. Alone they need no validation. */
     List<Access> definitionReads = List.of();
 
-    /** A statement has at most one delta. */
+    /** Of the first delta that needs one. */
     CounterReservations.@Nullable Claim reservation;
+
+    /** Of the other hot counters that the stored programs of a single statement increment. */
+    List<CounterReservations.Claim> furtherReservations = List.of();
 
     /** The rows that the execution has scanned or locked for a read. */
     long rowCount;

@@ -365,9 +365,7 @@ final class TransactionData {
         }
         var delta = new GuardedDelta(key, steps, snapshot.getCurrent().getSeqno(), result);
         CounterReservations.Claim reservation = getReservations().createClaim(delta, columnMask, getWriteCount());
-        // A statement reserves one delta. Only its stored programs can add more, which then lock their rows.
-        if (reservation != null
-                && (locks.getPending().reservation != null || !getReservations().hasRoom(reservation))) {
+        if (reservation != null && !getReservations().admitsClaim(reservation)) {
             return false;
         }
         if (reservation == null && snapshot.isUnverified()) {
@@ -376,7 +374,7 @@ final class TransactionData {
         }
         lockAndWrite(entry, AccessKind.DELTA, columnMask & ~ColumnMask.EXISTENCE, null, delta);
         if (reservation != null) {
-            locks.getPending().reservation = reservation;
+            getReservations().addClaim(reservation);
         }
         services.counters().increment(Counter.GUARDED_DELTAS);
         return true;

@@ -224,6 +224,7 @@ final class TransactionStatements implements StatementControl {
             }
             PendingLocks pending = getData().getStatementLocks().getPending();
             List<Lock> gaps = pending.gaps;
+            EarlierLocks.acquireLocksOfRetry(getData());
             CompletableFuture<@Nullable Void> confirmation = getData().acquireLocksAndValidate();
             return speculative && !hasWrites() && !getData().getStatementLocks().followsLogRound()
                     ? snapshot.continueAfter(confirmation, () -> confirmSpeculativeReads(pending, gaps))
@@ -305,7 +306,7 @@ final class TransactionStatements implements StatementControl {
     public void acquireEarlierLocks() {
         // Otherwise the read fails the attempt; see checkCertifiable.
         if (!needsCommitAsProof()) {
-            EarlierLocks.acquireLocks(getData());
+            EarlierLocks.acquireLocksBeforeRead(getData());
         }
     }
 

@@ -2,7 +2,6 @@ package io.blipdb.testkit.interleaving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -88,22 +87,50 @@ class CallLockOrderTest {
         });
     }
 
-    @Test
-    @ExpectedFailure(issue = "calls_of_counters_deadlock_each_other", message = "deadlocks")
-    void callsThatIncrementCountersInOppositeOrdersHaveNoDeadlockAtRepeatableRead() {
+    @ParameterizedTest
+    @ValueSource(strings = {"changes + 1", "ABS(changes) + 1"})
+    void callsThatIncrementCountersInOppositeOrdersHaveNoDeadlockAtRepeatableRead(String secondValue) {
         cluster.executeScript(administrator, """
                 SET GLOBAL transaction_isolation = 'REPEATABLE-READ';
                 CREATE TABLE d.entries (id INT AUTO_INCREMENT PRIMARY KEY, account INT, FOREIGN KEY (account) REFERENCES d.accounts (id))""");
         cluster.executeStatement(administrator, """
                 CREATE PROCEDURE d.add_entries(source INT, target INT) BEGIN START TRANSACTION;
                 UPDATE d.accounts SET changes = changes + 1 WHERE id = source;
-                UPDATE d.accounts SET changes = changes + 1 WHERE id = target;
-                INSERT INTO d.entries (account) VALUES (source), (target); COMMIT; END""");
+                UPDATE d.accounts SET changes = %s WHERE id = target;
+                INSERT INTO d.entries (account) VALUES (source), (target); COMMIT; END""".formatted(secondValue));
 
         runClients(false, index -> index % 2 == 0 ? "CALL d.add_entries(1, 2)" : "CALL d.add_entries(2, 1)");
 
         assertChangeCounts(2);
         assertThat(countDeadlocks()).as("deadlocks").isZero();
+    }
+
+    /** The call yields while its parent is locked. A retry that waited for the parent first would keep its reference. */
+    @Test
+    void repeatedCallRefersToNoParentBeforeItHasItsOtherRows() {
+        cluster.executeStatement(
+                administrator,
+                "CREATE TABLE d.entries (id INT AUTO_INCREMENT PRIMARY KEY, account INT, FOREIGN KEY (account) REFERENCES d.accounts (id))");
+        cluster.executeStatement(
+                administrator,
+                "CREATE PROCEDURE d.add_entry() BEGIN START TRANSACTION; " + formatChange("3") + formatChange("2")
+                        + "INSERT INTO d.entries (account) VALUES (1); COMMIT; END");
+        SimulatedConnection parentHolder = cluster.openConnection(2);
+        cluster.executeScript(administrator, "BEGIN; " + formatChange("3") + "DO 0");
+        CompletableFuture<Response> call = cluster.startStatement(cluster.openConnection(1), "CALL d.add_entry()");
+        for (Runnable step : List.<Runnable>of(
+                () -> cluster.executeScript(parentHolder, "BEGIN; " + formatChange("1") + "DO 0"),
+                () -> cluster.executeStatement(administrator, formatChange("2")),
+                () -> cluster.executeStatement(parentHolder, "COMMIT"))) {
+            step.run();
+            cluster.runUntil(() -> false, Duration.ofMillis(50));
+        }
+
+        assertThat(cluster.tryStatement(administrator, formatChange("1"))).isZero();
+
+        cluster.executeStatement(administrator, "COMMIT");
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+        assertThat(countDeadlocks()).isOne();
     }
 
     /** A retry that took its first row would again close a cycle with a transaction that has its second. */
