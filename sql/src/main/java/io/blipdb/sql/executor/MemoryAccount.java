@@ -67,6 +67,10 @@ public final class MemoryAccount {
         return isReserved;
     }
 
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
     /** Reserves for the largest row read so far, which a client that stops reading keeps in the heap. */
     public void reserveForStoredRow(int sizeBytes) {
         if (sizeBytes > largestRowBytes) {

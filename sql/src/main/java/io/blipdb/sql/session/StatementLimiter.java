@@ -53,7 +53,7 @@ final class StatementLimiter {
             slot = session.getEngine()
                     .getSessions()
                     .getStatementSlots()
-                    .requestSlot(account, limits.maxConcurrentCount(), mayWait());
+                    .requestSlot(account, limits.maxConcurrentCount(), mayWait(session, request));
         }
         return slot == null ? null : slot.getGrant();
     }
@@ -66,7 +66,7 @@ final class StatementLimiter {
     }
 
     /** The running statements may be waiting for this session's locks, which no deadlock detection would see. */
-    private boolean mayWait() {
+    static boolean mayWait(Session session, StatementRequest request) {
         SessionTransaction transaction = session.getState().getTransaction();
         Transaction open = transaction.findTransaction();
         return !request.isReplay()

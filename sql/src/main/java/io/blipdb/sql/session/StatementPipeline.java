@@ -175,6 +175,10 @@ final class StatementPipeline {
     private @Nullable CompletableFuture<?> plan() {
         if (request.isLarge()) {
             control.requireWorkerThread();
+            if (request.findPlan() == null && StatementLimiter.mayWait(session, request)) {
+                control.awaitOtherPlanning(request.requestAdmission(
+                        session.getEngine().getWorkers().getLargeStatements()));
+            }
         }
         control.admitPlanning(request.getEndOffset() - request.getOffset());
         Plan plan;

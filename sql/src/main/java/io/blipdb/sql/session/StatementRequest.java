@@ -40,6 +40,9 @@ final class StatementRequest {
     /** Longer text is scanned, parsed and executed on a worker thread. */
     static final int MAX_EVENT_LOOP_TEXT_LENGTH = 32 * 1024;
 
+    /** About the syntax tree and the plan of a list of short numbers. */
+    private static final long ESTIMATED_BYTES_PER_CHARACTER = 150;
+
     static final int MAX_DISPLAY_LENGTH = 2000;
     private static final int ERROR_EXCERPT_LENGTH = 80;
 
@@ -68,6 +71,7 @@ final class StatementRequest {
     private List<String> boundVariableNames = List.of();
     private @Nullable String soleColumnLabel;
     private @Nullable MemoryAccount syntaxMemory;
+    private LargeStatementQueue.@Nullable Admission admission;
     private @Nullable PlanReservation planReservation;
 
     private StatementRequest(RequestText text, int offset, @Nullable StatementSource source) {
@@ -206,6 +210,10 @@ final class StatementRequest {
             newPlan.reservation().addHolder();
             planReservation = newPlan.reservation();
             plan = newPlan;
+            if (admission != null) {
+                admission.setSize(
+                        planReservation.getSizeBytes() + (syntaxMemory == null ? 0 : syntaxMemory.getUsedBytes()));
+            }
         }
         return plan;
     }
@@ -265,7 +273,23 @@ final class StatementRequest {
         return hasNextStatement;
     }
 
+    /** Returns the permission to parse a large text. It counts in {@code queue} until {@link #releaseMemory}. */
+    CompletableFuture<?> requestAdmission(LargeStatementQueue queue) {
+        if (admission == null) {
+            admission = queue.requestAdmission(ESTIMATED_BYTES_PER_CHARACTER * (endOffset - offset));
+        }
+        return admission.getGrant();
+    }
+
     void releaseMemory() {
+        releaseSyntaxAndPlan();
+        if (admission != null) {
+            admission.leaveQueue();
+            admission = null;
+        }
+    }
+
+    private void releaseSyntaxAndPlan() {
         releasePlan();
         if (syntaxMemory != null) {
             syntaxMemory.reset();
@@ -391,7 +415,7 @@ final class StatementRequest {
                     1);
         }
         if (isLarge()) {
-            releaseMemory();
+            releaseSyntaxAndPlan();
             syntaxMemory = SyntaxSize.reserveTree(shape.getSkippedTokenCount());
         }
         TextStatement statement = new TextStatement(shape, request.state().getPlanningSettings());

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.PlatformThreads;
+import io.blipdb.sql.executor.MemoryAccount;
 import io.blipdb.sql.session.plan.WorkHistory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -60,6 +61,10 @@ final class WorkerPool implements AutoCloseable {
 
     private final Set<Thread> eventLoopThreads = ConcurrentHashMap.newKeySet();
     private final LongTaskScheduler longTasks;
+    private final LargeStatementQueue largeStatements = new LargeStatementQueue(
+            MemoryAccount.PROCESS_LIMIT_BYTES / 3,
+            this::readNanos,
+            CompletableFuture.delayedExecutor(LongTaskScheduler.LEASE_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
     private volatile @Nullable Ticker cpuClock;
     private volatile long lastYieldNanos;
 
@@ -121,6 +126,10 @@ final class WorkerPool implements AutoCloseable {
     @VisibleForTesting
     LongTaskScheduler getLongTasks() {
         return longTasks;
+    }
+
+    LargeStatementQueue getLargeStatements() {
+        return largeStatements;
     }
 
     LongTaskScheduler.Task createLongTask() {

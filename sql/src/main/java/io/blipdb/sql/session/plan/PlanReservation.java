@@ -20,7 +20,7 @@ public final class PlanReservation {
         this.sizeBytes = sizeBytes;
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return sizeBytes;
     }
 
