@@ -189,6 +189,7 @@ final class TransactionEncoder {
             writeImage(table, previous, writes.findPreparedPreviousValue(index));
         }
         if (value != null) {
+            encodeRow(table, () -> table.checkAfterImage(value));
             writeImage(table, value, writes.findPreparedValue(index));
         }
     }
@@ -210,12 +211,16 @@ final class TransactionEncoder {
 
     @SuppressWarnings("ReferenceEquality")
     private void writeImage(TableFormat table, byte[] value, @Nullable PreparedValue prepared) {
+        if (prepared instanceof RowImage image && image.format() == table) {
+            buffer.writeBytes(image.bytes());
+        } else {
+            encodeRow(table, () -> table.writeRow(buffer, value));
+        }
+    }
+
+    private static void encodeRow(TableFormat table, Runnable encoder) {
         try {
-            if (prepared instanceof RowImage image && image.format() == table) {
-                buffer.writeBytes(image.bytes());
-            } else {
-                table.writeRow(buffer, value);
-            }
+            encoder.run();
         } catch (RuntimeException failure) {
             throw new EncodingException("A row of " + table.getTable().getQualifiedName(), failure);
         }

@@ -91,6 +91,7 @@ final class RowEventDeserializer extends AbstractRowsEventDataDeserializer<Decod
                 new DecodedTableMap(table),
                 kind,
                 isMariaDb.getAsBoolean(),
+                /* hasDdlFlag= */ false,
                 (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0,
                 before,
                 after,

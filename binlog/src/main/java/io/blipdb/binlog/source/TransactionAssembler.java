@@ -50,6 +50,8 @@ final class TransactionAssembler {
     /** MariaDB's flag. It ends a transaction of InnoDB without an XID if that has also read an Aria table. */
     private boolean isMarkedTransactional;
 
+    private boolean isMarkedDdl;
+
     TransactionAssembler(SourcePosition start) {
         this.position = start;
     }
@@ -82,6 +84,7 @@ final class TransactionAssembler {
                                 + data.getSequence(),
                         (data.getFlags() & MariadbGtidEventData.FL_STANDALONE) == 0 ? State.OPEN : State.ANNOUNCED);
                 isMarkedTransactional = (data.getFlags() & MariadbGtidEventData.FL_TRANSACTIONAL) != 0;
+                isMarkedDdl = (data.getFlags() & MariadbGtidEventData.FL_DDL) != 0;
             }
             case QUERY -> {
                 requireTransaction();
@@ -93,7 +96,8 @@ final class TransactionAssembler {
             }
             case WRITE_ROWS, UPDATE_ROWS, DELETE_ROWS, EXT_WRITE_ROWS, EXT_UPDATE_ROWS, EXT_DELETE_ROWS -> {
                 requireTransaction();
-                rowEvents.add(event.<DecodedRows>getData().event());
+                RowEvent rows = event.<DecodedRows>getData().event();
+                rowEvents.add(isMarkedDdl ? rows.withDdlFlag() : rows);
             }
             case TABLE_MAP, ROWS_QUERY, ANNOTATE_ROWS -> requireTransaction();
             case ROTATE -> {
@@ -218,5 +222,6 @@ final class TransactionAssembler {
         gtid = "";
         sizeBytes = 0;
         isMarkedTransactional = false;
+        isMarkedDdl = false;
     }
 }

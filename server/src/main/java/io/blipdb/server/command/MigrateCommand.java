@@ -9,6 +9,7 @@ import io.blipdb.server.migration.DatabaseComparison;
 import io.blipdb.server.migration.DatabaseCopy;
 import io.blipdb.server.migration.Finding.Severity;
 import io.blipdb.server.migration.MigrationCheck;
+import io.blipdb.server.migration.SequenceHandover;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -118,6 +119,18 @@ public final class MigrateCommand {
                 .compareDatabases(options.databases, createProgressPrinter());
         System.out.printf("Compared %d rows. %d tables differ.%n", rowCount, options.findingCounts.size());
         return options.findingCounts.isEmpty() ? 0 : 1;
+    }
+
+    @Command(
+            name = "sequences",
+            description = {
+                "Move the cluster's sequences past the values that a server has issued or cached. It only reads the source.",
+                "Run it for every Galera node at the switch, after the writers have stopped."
+            })
+    void advanceSequences(@Mixin MigrationOptions options, @Mixin TargetOptions target) throws SQLException {
+        int sequenceCount = new SequenceHandover(options.createSourceConnector(), target.createConnector())
+                .advanceSequences(options.databases);
+        System.out.printf("%d sequences continue after the values of this source.%n", sequenceCount);
     }
 
     private static LongConsumer createProgressPrinter() {

@@ -84,7 +84,7 @@ record Definition(SourceObject object, String sql, Map<String, String> context, 
     }
 
     boolean holdsRows() {
-        return object.isTable() || object.kind().equals("SEQUENCE");
+        return object.isTable() || object.isSequence();
     }
 
     ParserOptions getParserOptions() {

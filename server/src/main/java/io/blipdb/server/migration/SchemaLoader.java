@@ -113,11 +113,9 @@ record SchemaLoader(SourceSchema schema, RetryingSession cluster, Consumer<Findi
 
     /** SETVAL would ignore a position before the start, which a sequence reaches by a cycle or a restart. */
     private void copySequenceState(Connection reader, SourceObject sequence) throws SQLException {
-        List<String> state = queryRows(
-                        reader, "SELECT next_not_cached_value, cycle_count FROM " + sequence.formatName())
-                .getFirst();
+        SequencePosition position = SequencePosition.readPosition(reader, sequence);
         executeRepeatably("UPDATE %s SET next_not_cached_value = %d, cycle_count = %d"
-                .formatted(sequence.formatName(), Long.parseLong(state.getFirst()), Long.parseLong(state.getLast())));
+                .formatted(sequence.formatName(), position.nextValue(), position.cycleCount()));
     }
 
     private void executeRepeatably(String sql) throws SQLException {

@@ -49,6 +49,10 @@ record SourceObject(String kind, String database, String name) {
         return kind.equals("TABLE");
     }
 
+    boolean isSequence() {
+        return kind.equals("SEQUENCE");
+    }
+
     String formatName() {
         return quoteName(database, name);
     }

@@ -13,6 +13,8 @@ public enum Dialect {
     /** MariaDB's closest collation to {@code utf8mb4_0900_ai_ci}, which like that one does not ignore trailing spaces. */
     public static final String MARIADB_NO_PAD_COLLATION = "utf8mb4_uca1400_nopad_ai_ci";
 
+    public static final String VARIABLE_NAME = "binlog_dialect";
+
     private record ReplicaCollation(int id, String name) {}
 
     private static final ImmutableMap<Collation, ReplicaCollation> MARIADB_COLLATIONS = ImmutableMap.of(
@@ -22,7 +24,7 @@ public enum Dialect {
             Collation.UTF8MB4_0900_BIN, new ReplicaCollation(1070, "utf8mb4_nopad_bin"));
 
     public static Dialect fromVariables(Map<String, String> globalVariables) {
-        return valueOf(globalVariables.getOrDefault("binlog_dialect", MYSQL.name()));
+        return valueOf(globalVariables.getOrDefault(VARIABLE_NAME, MYSQL.name()));
     }
 
     /** Returns the id of the replica's equivalent of {@code collation}. */

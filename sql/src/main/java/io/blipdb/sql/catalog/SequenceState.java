@@ -103,6 +103,11 @@ public record SequenceState(
                 : increment >= 0 ? nextValue > other.nextValue : nextValue < other.nextValue;
     }
 
+    /** Returns whether {@code other} differs at most in its position. */
+    public boolean hasOptionsOf(SequenceState other) {
+        return equals(other.withPosition(nextValue, cycleCount));
+    }
+
     public SequenceState withPosition(long newNextValue, long newCycleCount) {
         return new SequenceState(newNextValue, minimum, maximum, start, increment, cacheSize, cycles, newCycleCount);
     }

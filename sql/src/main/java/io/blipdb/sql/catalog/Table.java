@@ -2,7 +2,9 @@ package io.blipdb.sql.catalog;
 
 import com.google.common.collect.Iterables;
 import io.blipdb.sql.error.StepCounter;
+import io.blipdb.sql.type.Collation;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A base table. Its rows are arrays in which a column's index is its position in {@link #getColumns()}. Immutable. */
@@ -50,6 +52,13 @@ public final class Table {
     public int findColumnPosition(String name) {
         StepCounter.countSearch(getColumns().size());
         return Iterables.indexOf(getDeclaredColumns(), column -> column.name().equalsIgnoreCase(name));
+    }
+
+    /** Returns the positions of the declared columns of type UUID. */
+    public int[] findUuidPositions() {
+        return IntStream.range(0, getDeclaredColumns().size())
+                .filter(position -> getColumns().get(position).type().collation() == Collation.UUID)
+                .toArray();
     }
 
     /** Returns the position of the AUTO_INCREMENT column, or -1. */

@@ -46,6 +46,18 @@ public enum BinaryFormat implements StringOrder {
         return address.length == sizeBytes ? address : null;
     }
 
+    /**
+     * MariaDB refuses a UUID whose byte 6 is at least 0x80 and whose byte 8 is from 0x01 to 0x80. In a row event it takes
+     * those bytes for its reordered form of another value.
+     */
+    public static boolean isUuidInvalidInMariaDb(String canonicalText) {
+        if (canonicalText.charAt(14) < '8') {
+            return false;
+        }
+        int variantByte = HexFormat.fromHexDigits(canonicalText, 19, 21);
+        return variantByte >= 0x01 && variantByte <= 0x80;
+    }
+
     /** Returns the canonical text of {@code value}, which is either the binary value or has {@code text}, or null. */
     public @Nullable String findCanonicalText(Object value, String text) {
         // A restore with SET NAMES binary passes text as a binary string, and an address can have 16 characters.

@@ -110,6 +110,77 @@ class BinaryLogTest {
         assertSameRows(replica, "SELECT id, u8, d30, c FROM shop.keyless ORDER BY id");
     }
 
+    @Test
+    void uuidThatMariaDbWouldReorderIsRefusedOnlyWhileTheLogIsForMariaDb() throws Exception {
+        SourceServer replica = startReplica(Product.MARIADB, false);
+        executeScript("""
+                USE shop; CREATE TABLE ticket (id INT PRIMARY KEY, scans INT NOT NULL, token UUID);
+                INSERT INTO ticket VALUES (1, 0, '018f3a2b-7c00-7fbc-80ef-0123456789ab'),
+                    (2, 0, '018f3a2b-7c00-80bc-81ef-0123456789ab'), (3, 0, '018f3a2b-7c00-ffbc-00ef-0123456789ab')""");
+        List<String> tokens = List.of("018f3a2b-7c00-80bc-80ef-0123456789ab", "018F3A2B7C00FFBC01EF0123456789AB");
+        for (String token : tokens) {
+            for (String statement : List.of(
+                    "INSERT INTO ticket VALUES (4, 0, '%s')",
+                    "INSERT IGNORE INTO ticket VALUES (4, 0, UNHEX(REPLACE('%s', '-', '')))",
+                    "UPDATE ticket SET token = '%s'",
+                    "UPDATE ticket SET scans = scans + 1, token = '%s' WHERE id = 1",
+                    "CREATE TABLE pass AS SELECT CAST('%s' AS UUID) AS token")) {
+                assertThatThrownBy(() -> executeScript("USE shop; " + statement.replace("%s", token)))
+                        .as(statement)
+                        .hasMessageContainingAll("Incorrect uuid value", ".token");
+            }
+        }
+        executeScript("""
+                USE shop; CREATE TABLE buyer (token CHAR(36)); INSERT INTO buyer VALUES ('%s');
+                CREATE TEMPORARY TABLE draft (token UUID); INSERT INTO draft SELECT * FROM buyer""".formatted(tokens.getFirst()));
+        assertThatThrownBy(() -> executeScript("ALTER TABLE shop.buyer MODIFY token UUID"))
+                .hasMessageContaining("shop.buyer.token could get different values");
+        assertSameRows(replica, "SELECT id, scans, CONCAT(token) FROM shop.ticket ORDER BY id");
+
+        for (String settings : List.of("log_bin = OFF", "log_bin = ON, binlog_dialect = 'MYSQL'")) {
+            executeScript(
+                    "SET GLOBAL %s; REPLACE INTO shop.ticket SELECT 4, 0, token FROM shop.buyer".formatted(settings));
+            assertThat(executeSql(node, "SELECT token FROM shop.ticket WHERE id = 4"))
+                    .containsExactly(tokens.getFirst());
+        }
+    }
+
+    @Test
+    void uuidThatPredatesTheLogNeverReachesMariaDb() throws Exception {
+        executeScript("""
+                CREATE DATABASE shop; CREATE TABLE shop.ticket (id INT PRIMARY KEY, scans INT NOT NULL, token UUID);
+                INSERT INTO shop.ticket VALUES (1, 0, 'd9fb0b89-3050-e8be-5a19-1b3dfafe89df');
+                INSERT INTO shop.ticket SELECT 2, scans, token FROM shop.ticket""");
+        SourceServer replica = startReplica(Product.MARIADB, false);
+        // MariaDB cannot load such a value.
+        replica.executeSql("""
+                CREATE TABLE shop.ticket (id INT PRIMARY KEY, scans INT NOT NULL, token UUID);
+                INSERT INTO shop.ticket VALUES (1, 0, NULL), (2, 0, NULL)""");
+
+        assertThatThrownBy(() -> executeScript("UPDATE shop.ticket SET scans = 5"))
+                .hasMessageContaining("Incorrect uuid value");
+        executeScript("UPDATE shop.ticket SET token = UUID() WHERE id = 2");
+        assertSameRows(replica, "SELECT CONCAT(token) FROM shop.ticket WHERE id = 2");
+
+        executeScript("UPDATE shop.ticket SET scans = scans + 1 WHERE id = 1");
+        assertThat(waitForReadError(replica)).contains("shop.ticket cannot be encoded");
+    }
+
+    @Test
+    void sequenceChangeThatMariaDbWouldIgnoreIsRefused() throws Exception {
+        SourceServer replica = startReplica(Product.MARIADB, false);
+        executeScript("CREATE SEQUENCE shop.numbers; UPDATE shop.numbers SET next_not_cached_value = 50");
+
+        for (String assignment : List.of("next_not_cached_value = 3", "increment = 5")) {
+            assertThatThrownBy(() -> executeScript("UPDATE shop.numbers SET " + assignment))
+                    .hasMessageContaining("moving the sequence shop.numbers back or changing its options");
+        }
+        assertSameRows(replica, "SELECT * FROM shop.numbers");
+
+        executeScript("DROP SEQUENCE shop.numbers; CREATE SEQUENCE shop.numbers START WITH 3 INCREMENT BY 5");
+        assertSameRows(replica, "SELECT * FROM shop.numbers");
+    }
+
     @ParameterizedTest
     @EnumSource
     void replicaAppliesDefinitionsWithAnyAlgorithmLockOrEngine(Product product) throws Exception {

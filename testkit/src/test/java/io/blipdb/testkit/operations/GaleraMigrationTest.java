@@ -163,6 +163,57 @@ class GaleraMigrationTest {
         assertThat(executeSql(node, "SELECT id FROM shop.venue")).containsExactly("7");
     }
 
+    @Test
+    void sequencesContinueAfterTheValuesOfEveryGaleraNode(@TempDir Path directory) throws Exception {
+        LocalCluster cluster = closer.register(Operator.createCluster(directory.resolve("cluster"), 1));
+        cluster.start();
+        startGalera(directory);
+        SourceServer galera1 = galeraNodes.getFirst();
+        LocalNode node = cluster.getNode("node1");
+        List<String> start = galera1.readLogEnd();
+        try (Connection admin = Operator.openConnection(node);
+                Connection first = galera1.openConnection();
+                Connection second = galeraNodes.get(1).openConnection()) {
+            Operator.executeScript(
+                    admin, """
+                    SET GLOBAL read_only = ON;
+                    CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_SSL = 0,
+                        SOURCE_USER = 'follower', SOURCE_PASSWORD = '%s', SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s;
+                    START REPLICA""".formatted(galera1.getPort(), SourceServer.PASSWORD, start.get(0), start.get(1)));
+            Operator.executeScript(first, """
+                    CREATE DATABASE shop; USE shop; CREATE TABLE ticket (id SERIAL, number BIGINT UNIQUE);
+                    CREATE SEQUENCE number INCREMENT BY 0 CACHE 10; CREATE SEQUENCE restarted NOCACHE;
+                    DO SETVAL(restarted, 500); INSERT INTO restarted VALUES (7, 1, 9223372036854775806, 1, 1, 0, 0, 0)""");
+            String insert = "INSERT INTO shop.ticket (number) VALUES (NEXTVAL(shop.number)); ";
+
+            // The first refill is logged last.
+            Operator.executeScript(first, "BEGIN; " + insert + "DO 0");
+            Operator.executeScript(second, insert.repeat(25) + "DO 0");
+            Operator.executeScript(first, "COMMIT; SELECT 1 FROM mysql.db LIMIT 1");
+            waitForBlipDb(admin, galera1.readLogEnd());
+            assertThat(executeSql(admin, "SELECT NEXTVAL(shop.restarted)")).containsExactly("7");
+            executeSql(admin, "BEGIN");
+            Operator.executeScript(admin, insert.repeat(50) + "ROLLBACK");
+
+            // This refill is never logged.
+            Operator.executeScript(second, "BEGIN; " + insert.repeat(50) + "ROLLBACK; " + insert + "DO 0");
+            executeSql(first, "SELECT 1 FROM mysql.db LIMIT 1");
+            waitForBlipDb(admin, galera1.readLogEnd());
+            Operator.executeScript(admin, "STOP REPLICA; RESET REPLICA ALL");
+            for (SourceServer server : galeraNodes) {
+                Operator.runBlipDb(
+                        0,
+                        "migrate",
+                        "sequences",
+                        "--source=127.0.0.1:" + server.getPort(),
+                        "--target=" + node.getMember().getSqlAddress(),
+                        "shop");
+            }
+            assertThat(executeSql(admin, "SELECT NEXTVAL(shop.number) > MAX(number) FROM shop.ticket"))
+                    .containsExactly("1");
+        }
+    }
+
     private void startGalera(Path directory) throws Exception {
         int firstPort = FreePorts.findPort();
         for (int index = 0; index < 3; index++) {

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -205,6 +207,40 @@ class MigrationExactnessTest {
                             finding -> assertThat(finding).contains("`price`", "absent"),
                             finding -> assertThat(finding).contains("`buyer`", "other bytes or types"));
         }
+    }
+
+    @Test
+    void followerSkipsOnlyOutdatedRefillsOfSequences() throws Exception {
+        try (var servers = new FollowedSource(Product.MARIADB, directory, "UTC");
+                Connection slow = servers.getSource().openConnection();
+                Connection fast = servers.getSource().openConnection();
+                var executor = Executors.newSingleThreadExecutor()) {
+            executeScript(fast, "CREATE DATABASE shop; USE shop");
+            for (String options :
+                    List.of("NOCACHE", "CACHE 3", "INCREMENT BY -2 CACHE 2", "MAXVALUE 5 START WITH 4 NOCACHE CYCLE")) {
+                executeScript(
+                        fast,
+                        "DROP SEQUENCE IF EXISTS number; CREATE SEQUENCE number %s; DO GET_LOCK('gate', 0)"
+                                .formatted(options));
+                Future<List<String>> refill = executor.submit(() ->
+                        executeSql(slow, "SELECT NEXTVAL(shop.number), GET_LOCK('gate', 60), RELEASE_LOCK('gate')"));
+                Operator.waitUntil(
+                        "the first refill waits",
+                        () -> executeSql(fast, "SHOW PROCESSLIST").contains("User lock"));
+                executeScript(fast, "DO NEXTVAL(number); ".repeat(7) + "DO RELEASE_LOCK('gate')");
+                assertThat(refill.get()).endsWith("1", "1");
+                assertEqualSequence(servers, fast);
+            }
+
+            executeSql(fast, "INSERT INTO number VALUES (2, 1, 5, 4, 1, 0, 1, 0)");
+            assertEqualSequence(servers, fast);
+        }
+    }
+
+    private static void assertEqualSequence(FollowedSource servers, Connection source) throws Exception {
+        String query = "SELECT next_not_cached_value, cycle_count FROM shop.number";
+        assertThat(servers.waitForPosition(servers.getSource().readLogEnd())).isEmpty();
+        assertThat(executeSql(servers.getNode(), query)).isEqualTo(executeSql(source, query));
     }
 
     /** A definer must exist before its program, and a table before its grants. */

@@ -1,11 +1,13 @@
 package io.blipdb.binlog.changestream.format;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.Dialect;
 import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.Table;
+import io.blipdb.sql.type.BinaryFormat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,9 +24,13 @@ public final class TableFormat {
     private final byte[] tableMap;
     private final boolean isSequence;
 
+    /** Empty unless the log is for MariaDB. */
+    private final int[] uuidPositions;
+
     public TableFormat(Table table, Dialect dialect) {
         this.table = table;
         isSequence = SequenceState.isSequence(table);
+        uuidPositions = dialect == Dialect.MARIADB ? table.findUuidPositions() : new int[0];
         List<Column> declaredColumns = table.getDeclaredColumns();
         columns = declaredColumns.stream()
                 .map(column -> ColumnFormat.of(column.type(), dialect))
@@ -40,6 +46,22 @@ public final class TableFormat {
 
     public boolean isSequence() {
         return isSequence;
+    }
+
+    /**
+     * Throws if a replica would change the stored row {@code value}. Writers refuse such a row, but a commutative update does
+     * not read one that predates the log. Its before-image is harmless, since a replica reorders that like its own row.
+     */
+    public void checkAfterImage(byte[] value) {
+        if (uuidPositions.length > 0) {
+            @Nullable Object[] row = table.getLayout().decodeRow(value);
+            for (int position : uuidPositions) {
+                checkArgument(
+                        !(row[position] instanceof String text && BinaryFormat.isUuidInvalidInMariaDb(text)),
+                        "MariaDB cannot store the UUID of column %s",
+                        table.getColumns().get(position).name());
+            }
+        }
     }
 
     /** {@code value} is the stored row. Thread-safe. */

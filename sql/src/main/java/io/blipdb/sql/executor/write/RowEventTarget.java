@@ -125,6 +125,8 @@ final class RowEventTarget {
             copyImage(afterColumns, change.after(), row);
             if (oldRow == null) {
                 fillDefaults(afterColumns, row, context);
+            } else if (isSequence && isOutdatedRefill(event, oldRow.values(), row)) {
+                continue;
             }
             @Nullable Object[] image = event.isFromMariaDb() ? row.clone() : null;
             // The source computed its stored values under the settings of a session, such as its time zone.
@@ -149,6 +151,17 @@ final class RowEventTarget {
                 ids.recordRow(row);
             }
         }
+    }
+
+    /** MariaDB logs the refill of a sequence's cache when its statement or transaction ends, which can follow a later refill. */
+    private static boolean isOutdatedRefill(RowEvent event, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        SequenceState oldState = SequenceState.ofRow(oldRow);
+        SequenceState newState = SequenceState.ofRow(newRow);
+        return event.isFromMariaDb()
+                && event.kind() == RowEvent.Kind.INSERT
+                && !event.hasDdlFlag()
+                && newState.hasOptionsOf(oldState)
+                && oldState.isAfter(newState);
     }
 
     /**

@@ -1,6 +1,8 @@
 package io.blipdb.sql.type.convert;
 
 import com.google.common.math.IntMath;
+import io.blipdb.sql.type.BinaryFormat;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.JsonValue;
 import io.blipdb.sql.type.Members;
 import io.blipdb.sql.type.SqlType;
@@ -34,6 +36,12 @@ public final class EqualConversions {
     public static Predicate<Object> findEqualValues(SqlType from, SqlType to) {
         if (from.equals(to) || from.kind() == TypeKind.NULL) {
             return ALL_VALUES;
+        }
+        if (to.collation() == Collation.UUID && isText(from)) {
+            return value -> {
+                String text = BinaryFormat.UUID_VALUE.findCanonicalText(value, (String) value);
+                return text == null || !BinaryFormat.isUuidInvalidInMariaDb(text);
+            };
         }
         if (from.collation().findBinaryFormat() != null || to.collation().findBinaryFormat() != null) {
             return selectAllIf(isText(from) || isText(to));

@@ -8,6 +8,8 @@ import io.blipdb.sql.executor.write.delta.RowDelta.Term;
 import io.blipdb.sql.executor.write.table.ColumnWriter;
 import io.blipdb.sql.executor.write.table.WriteContext;
 import io.blipdb.sql.expression.Expression;
+import io.blipdb.sql.type.BinaryFormat;
+import io.blipdb.sql.type.Collation;
 import io.blipdb.sql.type.NumericRange;
 import io.blipdb.sql.type.SqlType;
 import io.blipdb.sql.type.codec.RowCells;
@@ -71,14 +73,19 @@ sealed interface StepTemplate {
     record ReplacementTemplate(
             ColumnWriter column, @Nullable Expression value) implements StepTemplate {
         @Override
-        public Step createStep(WriteContext context) {
+        public @Nullable Step createStep(WriteContext context) {
             @Nullable Object[] emptyRow = new Object[0];
             Object stored = value == null
                     ? column.computeUpdateTime(emptyRow, context)
                     : column.evaluateValue(value, emptyRow, context);
-            return new Replacement(
-                    column.getColumn().slot(),
-                    RowCells.encodeCell(column.getColumn().type(), stored));
+            SqlType type = column.getColumn().type();
+            // The ordinary path checks such a value against the dialect of the binary log.
+            if (type.collation() == Collation.UUID
+                    && stored instanceof String text
+                    && BinaryFormat.isUuidInvalidInMariaDb(text)) {
+                return null;
+            }
+            return new Replacement(column.getColumn().slot(), RowCells.encodeCell(type, stored));
         }
     }
 }

@@ -37,6 +37,7 @@ public final class TableWriter {
     private final List<ChildAction> childActions;
     private final @Nullable RowChangeListener listener;
     private final @Nullable MigrationGate migrationGate;
+    private final @Nullable MariaDbReplicaRules replicaRules;
 
     TableWriter(Table table, WriterPlanningContext context, TableWriters writers) {
         this.table = table;
@@ -58,6 +59,7 @@ public final class TableWriter {
                 .toList();
         this.listener = context.createRowChangeListener(table);
         this.migrationGate = MigrationGate.findGate(table, context);
+        this.replicaRules = MariaDbReplicaRules.findRules(table);
     }
 
     public Table getTable() {
@@ -118,6 +120,7 @@ public final class TableWriter {
     /** Inserts a {@code row} that {@link RowRules#completeRow} has accepted, or returns its first conflict. */
     public @Nullable KeyConflict insertRow(@Nullable Object[] row, WriteContext context) {
         rules.checkPartition(row, context);
+        checkReplicaRules(null, row, context);
         Transaction transaction = context.getTransaction();
         byte[] key = layout.encodePrimaryKey(row);
         transaction.requireDiskSpace(key);
@@ -143,6 +146,7 @@ public final class TableWriter {
 
     void updateRow(StoredRow oldRow, @Nullable Object[] newRow, WriteContext context, CascadePath path) {
         rules.checkPartition(newRow, context);
+        checkReplicaRules(oldRow.values(), newRow, context);
         // InnoDB visits the children first, which decides the error of a row that violates several constraints.
         for (ChildAction action : childActions) {
             action.applyAction(oldRow.values(), newRow, context, path);
@@ -186,9 +190,7 @@ public final class TableWriter {
 
     /** The writeset has no trace of a row that its transaction inserts and deletes, but an outbox relies on the log. */
     private void logTransientRow(StoredRow row, Transaction transaction) {
-        byte[] switchKey = CatalogKeys.encodeGlobalVariableKey(CatalogKeys.LOG_IDENTITY_VARIABLE);
-        transaction.requireUnchanged(switchKey);
-        if (transaction.getUncertified(switchKey) != null) {
+        if (MariaDbReplicaRules.readVariable(CatalogKeys.LOG_IDENTITY_VARIABLE, transaction) != null) {
             transaction.addAnnotation(row.key(), layout.encodeRow(row.values()));
         }
     }
@@ -231,6 +233,13 @@ public final class TableWriter {
             if (check.isNeeded(changedMask, path) && context.checksParents()) {
                 check.requireParent(row, context.getTransaction());
             }
+        }
+    }
+
+    private void checkReplicaRules(
+            @Nullable Object @Nullable [] oldRow, @Nullable Object[] newRow, WriteContext context) {
+        if (replicaRules != null) {
+            replicaRules.checkChange(oldRow, newRow, context.getTransaction());
         }
     }
 
