@@ -45,11 +45,11 @@ class ParentDeletionDuringChangeTest {
         cluster.executeStatement(childWriter, "INSERT INTO ticket (id, event) VALUES (1, 1)");
         cluster.executeStatement(firstHolder, LOCK_TICKET);
         CompletableFuture<Response> insert = cluster.startStatement(inserter, INSERT);
-        cluster.executeStatement(changer, "ALTER TABLE ticket ADD COLUMN price INT");
+        addColumn("price");
         CompletableFuture<Response> secondLock = cluster.startStatement(secondHolder, LOCK_TICKET);
         cluster.executeStatement(firstHolder, "ROLLBACK");
         assertThat(cluster.awaitResult(secondLock).errorNumber()).isZero();
-        cluster.executeStatement(changer, "ALTER TABLE ticket ADD COLUMN seat INT");
+        addColumn("seat");
         CompletableFuture<Response> deletion = cluster.startStatement(deleter, DELETION);
         cluster.executeStatement(secondHolder, "ROLLBACK");
         cluster.runUntil(insert::isDone, Duration.ofMillis(100));
@@ -92,6 +92,12 @@ class ParentDeletionDuringChangeTest {
         assertThat(insert.join().errorNumber()).as("the insert").isIn(0, MISSING_PARENT);
         assertThat(cluster.executeStatement(changer, "SELECT id FROM ticket").listKeys())
                 .isEmpty();
+    }
+
+    /** A first statement on a node that has yet to apply the change would be restarted by it too, and lose its position. */
+    private void addColumn(String name) {
+        cluster.executeStatement(changer, "ALTER TABLE ticket ADD COLUMN " + name + " INT");
+        cluster.runLogRound();
     }
 
     private SimulatedConnection beginTransaction(String level) {
