@@ -12,3 +12,6 @@ transaction that way, and could get 1213, so it acquires the earlier locks in be
 
 **Cost.** One round for each such read that follows a new lock, during which that lock is held. Each round restarts the segment, so only its first 128 statements do that.
 The statements within one function or trigger still count as one.
+
+**Still seen under blips.** With pauses and cuts of up to 1 s, 7 of 221 transactions of that load got 3572, and none of 320 calls. That was not traced, and has no test.
+A guess is that a silent node's call loses row 1 by revocation, and its request for row 2 follows.
