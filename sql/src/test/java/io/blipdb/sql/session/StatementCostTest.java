@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.binder.ExpressionTemplates;
 import io.blipdb.sql.executor.MemoryAccount;
@@ -154,6 +156,17 @@ class StatementCostTest {
         assertThat(root.queryRow("SELECT LENGTH(GROUP_CONCAT(id ORDER BY id DESC SEPARATOR '" + "-".repeat(100_000)
                         + "')) FROM seats"))
                 .isEqualTo("1024");
+    }
+
+    /** Each table sees all earlier ones. A copy of them for each would take 2 GB. */
+    @Test
+    void manyCommonTablesNeedLittleMemory() {
+        String sql = "WITH " + joinItems(9000, index -> "t%d AS (SELECT %<d)".formatted(index)) + " SELECT * FROM t7";
+        var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long initialBytes = threads.getTotalThreadAllocatedBytes();
+
+        assertThat(root.queryRow(sql)).isEqualTo("7");
+        assertThat(threads.getTotalThreadAllocatedBytes() - initialBytes).isLessThan(500L << 20);
     }
 
     static Stream<String> listOversizedStatements() {

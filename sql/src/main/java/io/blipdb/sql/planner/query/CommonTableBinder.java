@@ -70,6 +70,14 @@ final class CommonTableBinder {
         return resultSlot;
     }
 
+    String getName() {
+        return definition.name();
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
     List<String> getColumnNames() {
         return definition.columnNames();
     }
@@ -85,7 +93,7 @@ final class CommonTableBinder {
         Recursion recursion = new Recursion();
         activeRecursion = recursion;
         Environment inner = queries.addCommonTables(
-                definition.query().with(), environment.withCommonTable(definition.name(), this));
+                definition.query().with(), environment.withCommonTable(this));
         Relation body = recursion.bindOperands(inner);
         activeRecursion = null;
         return queries.applyOrderAndLimit(body, definition.query(), environment);

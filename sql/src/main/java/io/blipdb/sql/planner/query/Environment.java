@@ -10,9 +10,7 @@ import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.parser.tree.LockingClause;
 import io.blipdb.sql.parser.tree.TableName;
 import io.blipdb.sql.planner.optimizer.PlanningContext;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,29 +18,38 @@ import org.jspecify.annotations.Nullable;
  * The lexical surroundings of a query.
  *
  * @param outerScope the innermost enclosing block whose columns are visible
+ * @param lastCommonTable the latest visible common table, whose own environment has the earlier ones
  * @param views the views whose expansion contains the query, the outermost first
  * @param inheritedLocking the locking clause that applies to the view that the query defines
  */
 record Environment(
         @Nullable BlockScope outerScope,
-        Map<String, CommonTableBinder> commonTables,
+        @Nullable CommonTableBinder lastCommonTable,
         List<View> views,
         @Nullable LockingClause inheritedLocking) {
-    static final Environment TOP_LEVEL = new Environment(null, Map.of(), List.of(), null);
+    static final Environment TOP_LEVEL = new Environment(null, null, List.of(), null);
 
     Environment enterSubquery(@Nullable BlockScope scope) {
-        return new Environment(scope, commonTables, views, null);
+        return new Environment(scope, lastCommonTable, views, null);
     }
 
     Environment enterView(View view, @Nullable LockingClause locking) {
         return new Environment(
-                null, Map.of(), Stream.concat(views.stream(), Stream.of(view)).toList(), locking);
+                null, null, Stream.concat(views.stream(), Stream.of(view)).toList(), locking);
     }
 
-    Environment withCommonTable(String name, CommonTableBinder table) {
-        Map<String, CommonTableBinder> extended = new HashMap<>(commonTables);
-        extended.put(name, table);
-        return new Environment(outerScope, extended, views, inheritedLocking);
+    /** {@code table} must be defined in this environment. */
+    Environment withCommonTable(CommonTableBinder table) {
+        return new Environment(outerScope, table, views, inheritedLocking);
+    }
+
+    @Nullable
+    CommonTableBinder findCommonTable(TableName name) {
+        CommonTableBinder table = name.database() == null ? lastCommonTable : null;
+        while (table != null && !table.getName().equals(name.name())) {
+            table = table.getEnvironment().lastCommonTable();
+        }
+        return table;
     }
 
     QualifiedName qualifyName(TableName name, PlanningContext context) {

@@ -147,8 +147,7 @@ public final class QueryBinder {
             if (!names.add(table.name())) {
                 throw new SqlException(ErrorCode.NONUNIQ_TABLE, table.name());
             }
-            extended = extended.withCommonTable(
-                    table.name(), new CommonTableBinder(this, table, with.recursive(), extended));
+            extended = extended.withCommonTable(new CommonTableBinder(this, table, with.recursive(), extended));
         }
         return extended;
     }

@@ -119,7 +119,7 @@ public final class RowSourcePlanner {
     private boolean tryAddView(TableReference.NamedTable reference) {
         TableName name = reference.name();
         Environment environment = scope.getEnvironment();
-        if (name.database() == null && environment.commonTables().containsKey(name.name())) {
+        if (environment.findCommonTable(name) != null) {
             return false;
         }
         UpdatableView view = UpdatableView.find(

@@ -88,9 +88,7 @@ final class TableBinder {
 
     NamedRelation bindNamedTable(TableReference.NamedTable table) {
         String alias = Objects.requireNonNullElse(table.alias(), table.name().name());
-        CommonTableBinder commonTable = table.name().database() == null
-                ? environment.commonTables().get(table.name().name())
-                : null;
+        CommonTableBinder commonTable = environment.findCommonTable(table.name());
         if (commonTable != null) {
             return new NamedRelation(
                     new TableName(null, alias),
