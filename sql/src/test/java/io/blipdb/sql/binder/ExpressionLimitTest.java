@@ -73,6 +73,8 @@ class ExpressionLimitTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             3699; REPEAT('a', 60) REGEXP '(.*a){20}b'
             3699; REPEAT('ab', 5000000) REGEXP '^(a|bc?)*$'
+            3699; 'a' REGEXP REPEAT(CONCAT(CHAR(92 USING utf8mb4), 'p{'), 5000)
+            3699; 'a' REGEXP REPEAT('(?#', 5000)
             3157; CAST(REPEAT('[', 100000) AS JSON)
             1235; LOAD_FILE('a')
             1235; BIT_OR(_binary'a')

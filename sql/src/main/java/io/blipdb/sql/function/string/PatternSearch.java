@@ -73,7 +73,8 @@ final class PatternSearch {
             throw new SqlException(ErrorCode.REGEXP_ILLEGAL_ARGUMENT);
         }
         context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
-        String translated = PatternTranslation.translatePattern(pattern, (flags & Pattern.CASE_INSENSITIVE) != 0);
+        // Each unclosed token, such as a comment, reads the rest of the pattern.
+        String translated = PatternTranslation.translatePattern(new MeteredText(pattern, 0, context), (flags & Pattern.CASE_INSENSITIVE) != 0);
         int classOffset = translated.indexOf('[');
         if (classOffset >= 0
                 && INTERSECTION

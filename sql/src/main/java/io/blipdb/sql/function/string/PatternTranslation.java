@@ -51,7 +51,7 @@ final class PatternTranslation {
 
     private PatternTranslation() {}
 
-    static String translatePattern(String pattern, boolean ignoresCase) {
+    static String translatePattern(CharSequence pattern, boolean ignoresCase) {
         PatternTranslation translation = new PatternTranslation();
         translation.ignoresCaseByGroup.push(ignoresCase);
         for (Matcher token = TOKEN.matcher(pattern); token.find(); ) {
