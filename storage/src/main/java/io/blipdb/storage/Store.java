@@ -22,8 +22,8 @@ public interface Store extends AutoCloseable {
     void write(List<Mutation> mutations);
 
     /**
-     * Starts a large write, or returns null until the flushes have made room for one, and expedites them. Only the writer
-     * calls it.
+     * Starts a large write, or returns null until the flushes have made room for one or several have failed to, and
+     * expedites them. Only the writer calls it.
      */
     default @Nullable PreparedWrite tryPrepareWrite() {
         List<Mutation> collected = new ArrayList<>();

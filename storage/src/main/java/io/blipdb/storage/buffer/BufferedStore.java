@@ -51,6 +51,9 @@ public final class BufferedStore implements Store {
     /** Every read checks each range tombstone. */
     private static final int MAX_RANGE_TOMBSTONE_COUNT = 64;
 
+    /** Under writes as fast as the drains, a buffer is always being drained. A large write waits for this many flushes. */
+    private static final int MAX_AWAITED_FLUSH_COUNT = 3;
+
     private static final int EXACT_KEY_COUNT = 2048;
 
     private final Store backingStore;
@@ -75,6 +78,11 @@ public final class BufferedStore implements Store {
 
     /** The size that {@link #buffer} had when it became the active one. */
     private long preparedBytes;
+
+    private boolean isPreparationRefused;
+
+    /** The latest consecutive flushes that each followed a refused preparation. */
+    private int awaitedFlushCount;
 
     private long flushThresholdBytes;
     private volatile boolean isBackgroundWorkDeferred;
@@ -153,10 +161,12 @@ public final class BufferedStore implements Store {
     /** Without a full or sealed buffer now, the flush that precedes the write will not wait even if another comes first. */
     @Override
     public @Nullable PreparedWrite tryPrepareWrite() {
-        if (!latestDrain.isDone() || isFlushNeeded()) {
+        isPreparationRefused = (!latestDrain.isDone() || isFlushNeeded()) && awaitedFlushCount < MAX_AWAITED_FLUSH_COUNT;
+        if (isPreparationRefused) {
             disablePacing();
             return null;
         }
+        awaitedFlushCount = 0;
         return prepareWrite();
     }
 
@@ -197,6 +207,8 @@ public final class BufferedStore implements Store {
     /** Waits only while two earlier buffers are still being drained, or one if the sealed buffer is oversized. */
     @Override
     public void flushLazily(Supplier<RecoveryPoint> recoveryPoint) {
+        awaitedFlushCount = isPreparationRefused ? awaitedFlushCount + 1 : 0;
+        isPreparationRefused = false;
         previousPacer.disablePacing();
         awaitDrain(previousDrain);
         DrainPacer predecessor = latestPacer;

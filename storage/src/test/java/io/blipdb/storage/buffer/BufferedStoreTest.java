@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -338,6 +339,29 @@ class BufferedStoreTest {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
         assertThat(store.getDurableSeqno()).isEqualTo(2);
+    }
+
+    @Test
+    void preparationStartsAlthoughEachFlushPrecedesTheEndOfTheLastDrain() {
+        var drainPermits = new Semaphore(0);
+        backingStore.writeListener = _ -> drainPermits.acquireUninterruptibly();
+        writeRows(0, 1, 10);
+        store.flush(new RecoveryPoint(1, new byte[0]));
+
+        int seqno = 1;
+        PreparedWrite write;
+        while ((write = store.tryPrepareWrite()) == null && seqno < 20) {
+            writeRows(0, 1, 10);
+            store.flush(new RecoveryPoint(++seqno, new byte[0]));
+            drainPermits.release();
+        }
+        PreparedWrite nextWrite = store.tryPrepareWrite();
+        drainPermits.release(seqno);
+
+        assertThat(write).isNotNull();
+        write.close();
+        assertThat(seqno).isEqualTo(4);
+        assertThat(nextWrite).isNull();
     }
 
     private void writeRows(int fromId, int toId, int valueBytes) {
