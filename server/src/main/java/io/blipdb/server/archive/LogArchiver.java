@@ -6,6 +6,8 @@ import io.blipdb.replication.TransactionManager;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,19 @@ public final class LogArchiver implements Closeable {
 
     private final EntryArchiver entries;
     private final TimeArchiver times;
+    private final ScheduledExecutorService samplerExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("archive-sampler").daemon().factory());
     private final List<Thread> threads;
 
     public LogArchiver(Archive archive, GroupRuntime runtime, TransactionManager transactions, BacklogGuard guard) {
         var verifiedHistory = new AtomicReference<@Nullable ArchiveHistory>();
         entries = new EntryArchiver(archive, verifiedHistory, runtime, guard);
-        times = new TimeArchiver(archive.getLimits(), verifiedHistory, runtime.getGroup(), transactions);
+        var sampler = new TimeSampler(() -> {
+            transactions.awaitAcknowledgedCommits();
+            return transactions.getStatus().appliedSeqno();
+        });
+        times = new TimeArchiver(archive.getLimits(), verifiedHistory, runtime.getGroup().getLocalMemberId(), sampler);
+        sampler.scheduleChecks(samplerExecutor);
         threads = List.of(
                 Thread.ofPlatform().name("archive-entries").daemon().start(entries),
                 Thread.ofPlatform().name("archive-times").daemon().start(times));
@@ -41,6 +50,7 @@ public final class LogArchiver implements Closeable {
     public void close() {
         entries.requestStop();
         times.requestStop();
+        samplerExecutor.shutdown();
         threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT));
     }
 }

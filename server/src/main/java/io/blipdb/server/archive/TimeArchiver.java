@@ -1,9 +1,6 @@
 package io.blipdb.server.archive;
 
 import com.google.common.collect.EvictingQueue;
-import io.blipdb.group.Group;
-import io.blipdb.replication.TransactionException;
-import io.blipdb.replication.TransactionManager;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,34 +10,27 @@ import org.jspecify.annotations.Nullable;
 final class TimeArchiver extends ArchiveTask {
     private static final int MAX_FILE_BYTES = 1 << 20;
 
-    /** An hour of marks. */
-    private static final int MAX_UNWRITTEN_COUNT = 36_000;
-
-    private final Group group;
-    private final TransactionManager transactions;
-    private final Queue<TimeMark> unwrittenMarks = EvictingQueue.create(MAX_UNWRITTEN_COUNT);
+    private final int memberId;
+    private final TimeSampler sampler;
+    private final Queue<TimeMark> unwrittenMarks = EvictingQueue.create(TimeSampler.MAX_UNWRITTEN_COUNT);
     private long fileMillis;
 
     TimeArchiver(
             Archive.Limits limits,
             AtomicReference<@Nullable ArchiveHistory> verifiedHistory,
-            Group group,
-            TransactionManager transactions) {
+            int memberId,
+            TimeSampler sampler) {
         super(limits.syncInterval(), Math.min(MAX_FILE_BYTES, limits.maxFileBytes()), verifiedHistory);
-        this.group = group;
-        this.transactions = transactions;
+        this.memberId = memberId;
+        this.sampler = sampler;
     }
 
     @Override
     boolean appendRecords() throws IOException {
-        long startMillis = System.currentTimeMillis();
-        try {
-            transactions.awaitAcknowledgedCommits();
-        } catch (TransactionException notPrimary) {
+        if (!sampler.tryAddMark()) {
             return false;
         }
-        unwrittenMarks.add(
-                new TimeMark(startMillis, transactions.getStatus().appliedSeqno(), System.currentTimeMillis() + 1));
+        sampler.drainMarks(unwrittenMarks);
         ArchiveHistory history = selectHistory();
         if (history != null && isSyncDue()) {
             RecordWriter writer = getWriter(history);
@@ -60,6 +50,6 @@ final class TimeArchiver extends ArchiveTask {
         if (fileMillis == 0) {
             fileMillis = System.currentTimeMillis();
         }
-        return ArchiveLayout.createFile(history, fileMillis, group.getLocalMemberId(), ArchiveLayout.TIMES_SUFFIX);
+        return ArchiveLayout.createFile(history, fileMillis, memberId, ArchiveLayout.TIMES_SUFFIX);
     }
 }
