@@ -28,7 +28,8 @@ public final class LogArchiver implements Closeable {
             transactions.awaitAcknowledgedCommits();
             return transactions.getStatus().appliedSeqno();
         });
-        times = new TimeArchiver(archive.getLimits(), verifiedHistory, runtime.getGroup().getLocalMemberId(), sampler);
+        times = new TimeArchiver(
+                archive.getLimits(), verifiedHistory, runtime.getGroup().getLocalMemberId(), sampler);
         sampler.scheduleChecks(samplerExecutor);
         threads = List.of(
                 Thread.ofPlatform().name("archive-entries").daemon().start(entries),

@@ -48,7 +48,8 @@ final class TimeSampler {
 
     void scheduleChecks(ScheduledExecutorService executor) {
         long intervalNanos = CHECK_INTERVAL.toNanos();
-        PeriodicTasks.scheduleTask(executor, this::addMarkIfOverdue, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        PeriodicTasks.scheduleTask(
+                executor, this::addMarkIfOverdue, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     private synchronized void addMarkIfOverdue() {

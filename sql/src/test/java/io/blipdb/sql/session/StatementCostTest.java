@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.blipdb.replication.MemoryPool;
 import io.blipdb.sql.binder.ExpressionTemplates;
 import io.blipdb.sql.executor.MemoryAccount;
@@ -13,6 +12,7 @@ import io.blipdb.sql.parser.AggregateParser;
 import io.blipdb.sql.testing.TestConnection;
 import io.blipdb.sql.testing.TestDatabase;
 import io.blipdb.sql.testing.TestResult;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

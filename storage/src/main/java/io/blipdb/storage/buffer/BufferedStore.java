@@ -161,7 +161,8 @@ public final class BufferedStore implements Store {
     /** Without a full or sealed buffer now, the flush that precedes the write will not wait even if another comes first. */
     @Override
     public @Nullable PreparedWrite tryPrepareWrite() {
-        isPreparationRefused = (!latestDrain.isDone() || isFlushNeeded()) && awaitedFlushCount < MAX_AWAITED_FLUSH_COUNT;
+        isPreparationRefused =
+                (!latestDrain.isDone() || isFlushNeeded()) && awaitedFlushCount < MAX_AWAITED_FLUSH_COUNT;
         if (isPreparationRefused) {
             disablePacing();
             return null;

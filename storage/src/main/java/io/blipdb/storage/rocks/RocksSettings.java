@@ -31,6 +31,9 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
 
     private static final long MIB = 1 << 20;
 
+    /** Index entries between restarts omit their common prefix. With whole keys, an index can be as large as the raw data. */
+    private static final int INDEX_RESTART_INTERVAL = 16;
+
     /** One is filled while one is flushed. Each can hold a whole write buffer, and together they must fit in the cache. */
     private static final int MEMTABLE_COUNT = 2;
 
@@ -122,7 +125,10 @@ public record RocksSettings(long memoryBytes, int coreCount, Compression compres
         try (var compressionOptions = new CompressionOptions().setLevel(compression.getFastLevel());
                 var filter = new BloomFilter(10)) {
             return new Options()
-                    .setTableFormatConfig(tableConfig.setBlockSize(8192).setFilterPolicy(filter))
+                    .setTableFormatConfig(tableConfig
+                            .setBlockSize(8192)
+                            .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
+                            .setFilterPolicy(filter))
                     .setCompressionType(compression.getRocksType())
                     .setCompressionOptions(compressionOptions);
         }

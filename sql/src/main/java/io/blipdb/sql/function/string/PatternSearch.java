@@ -74,7 +74,8 @@ final class PatternSearch {
         }
         context.countComparisons(COMPARISONS_PER_PATTERN_CHARACTER * pattern.length());
         // Each unclosed token, such as a comment, reads the rest of the pattern.
-        String translated = PatternTranslation.translatePattern(new MeteredText(pattern, 0, context), (flags & Pattern.CASE_INSENSITIVE) != 0);
+        String translated = PatternTranslation.translatePattern(
+                new MeteredText(pattern, 0, context), (flags & Pattern.CASE_INSENSITIVE) != 0);
         int classOffset = translated.indexOf('[');
         if (classOffset >= 0
                 && INTERSECTION

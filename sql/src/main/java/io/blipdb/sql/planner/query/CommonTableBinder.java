@@ -92,8 +92,7 @@ final class CommonTableBinder {
         }
         Recursion recursion = new Recursion();
         activeRecursion = recursion;
-        Environment inner = queries.addCommonTables(
-                definition.query().with(), environment.withCommonTable(this));
+        Environment inner = queries.addCommonTables(definition.query().with(), environment.withCommonTable(this));
         Relation body = recursion.bindOperands(inner);
         activeRecursion = null;
         return queries.applyOrderAndLimit(body, definition.query(), environment);
