@@ -103,8 +103,11 @@ record StableExpressions(Column column, Table table) {
                     "json_contains_path",
                     "json_type",
                     "json_valid" -> areTexts(arguments);
-            // Releases 0.2.0 and 0.3.0 read no ISO 8601 text as a date.
-            case "json_value" -> !getType(call).hasDate() && isStableConversion(call, getType(call));
+            // Releases 0.2.0 and 0.3.0 read no ISO 8601 text as a date, and 0.2.0 rounded text such as "1.5".
+            case "json_value" ->
+                !getType(call).hasDate()
+                        && !(getType(call).family() == TypeFamily.INTEGER && isBefore(RulesVersion.RELEASE_0_3))
+                        && isStableConversion(call, getType(call));
             case "date", "year", "quarter", "month", "day", "dayofmonth", "hour", "minute", "datediff" ->
                 haveTypes(arguments, SqlType::isTemporal);
             case "if" -> arguments.stream().skip(1).allMatch(result -> isStableResult(result, call));

@@ -101,6 +101,27 @@ class ValueMigrationTest {
                 .isNotEmpty();
     }
 
+    /** Path {@code $.old} holds the value that release 0.2.0 has computed from {@code $.new}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            CAST(details->>'$.old' AS DATETIME) | 2026-01-02 03:04:05 | 2026-01-02 03:04:05+01
+            JSON_VALUE(details, '$.old' RETURNING SIGNED) | 2 | 1.7
+            JSON_VALUE(details, '$.old' RETURNING UNSIGNED) | 100 | 1e2""")
+    void functionalIndexOfChangedConversionEqualsItsTable(String expression, String oldText, String newText) {
+        client.execute("""
+                CREATE TABLE t (id INT PRIMARY KEY, details JSON, KEY by_value ((%s)));
+                INSERT INTO t VALUES (1, JSON_OBJECT('old', '%s', 'new', '%s'))""".formatted(expression, oldText, newText));
+        tables.rewriteExpressions(RulesVersion.RELEASE_0_2, "$.old", "$.new");
+        String query =
+                "SELECT id FROM t FORCE INDEX (by_value) WHERE %s IS NULL".formatted(expression.replace("old", "new"));
+
+        assertThat(client.query(query)).containsExactly("1");
+
+        tables.migrateAll();
+        assertThat(client.queryRow("EXPLAIN " + query)).contains("by_value");
+        assertThat(client.query(query)).containsExactly("1");
+    }
+
     @Test
     void valuesOfOtherSqlModesAndTimeZonesAreAccepted() {
         client.execute("""
