@@ -11,6 +11,7 @@ import io.blipdb.sql.binder.table.ReplicatedValues;
 import io.blipdb.sql.binder.table.TableExpressions;
 import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
+import io.blipdb.sql.catalog.SequenceState;
 import io.blipdb.sql.catalog.StorageEngines;
 import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.catalog.ValueSource;
@@ -61,6 +62,15 @@ final class DefinitionCheck {
                 && StorageEngines.isSubstituted(create.options().engine())
                 && create.elements().stream().anyMatch(ForeignKeyDefinition.class::isInstance)) {
             throw SourceTables.createEngineError();
+        }
+        if (definition.statement() instanceof SchemaStatement.CreateTableLike create
+                && definition.event().settings().isMariaDb()) {
+            Table model = catalog.findTable(definition.resolveTable(create.source()));
+            if (model != null && SequenceState.isSequence(model)) {
+                throw SqlException.unsupported(
+                        "CREATE TABLE ... LIKE of the sequence %s; skip it, and run CREATE SEQUENCE here"
+                                .formatted(model.getQualifiedName()));
+            }
         }
         if (definition.statement() instanceof SchemaStatement.AlterTable alter) {
             Table table = catalog.getTable(definition.resolveTable(alter.name()));
