@@ -45,10 +45,11 @@ final class EarlierLocks {
 
     /** Precedes a NOWAIT or SKIP LOCKED read. The holder of an earlier lock would otherwise find the rows of that read locked. */
     static void acquireLocksBeforeRead(TransactionData data) {
+        data.getStatementLocks().getPending().immediateReadCount++;
         acquireLocks(data, false);
     }
 
-    private static void acquireLocks(TransactionData data, boolean includesReferences) {
+    private static void acquireLocks(TransactionData data, boolean isRetry) {
         PendingLocks pending = data.getStatementLocks().getPending();
         TransactionSettings settings = data.getSettings();
         LockManager manager = data.getServices().locks();
@@ -61,17 +62,17 @@ final class EarlierLocks {
                 .collect(partitioningBy(EarlierLocks::isExclusion));
         List<Lock> keys = concat(
                 requireNonNull(keysByExclusion.get(true)),
-                manager.getTable().listBlocked(owner, requireNonNull(keysByExclusion.get(false))));
+                manager.getTable().listBlocked(owner, concat(requireNonNull(keysByExclusion.get(false)), isRetry ? List.of() : pending.writtenEntries)));
         List<Lock> locks =
                 LockSets.coverLocks(manager.getTable().listNewLocks(owner, concat(keys, pending.readRanges)));
         List<Lock> scannedRows = manager.getTable().listNewLocks(owner, pending.listScannedRows(LockWaitPolicy.WAIT));
         if (!scannedRows.isEmpty() && LockSets.fitsRequest(concat(locks, scannedRows))) {
             locks = LockSets.coverLocks(concat(locks, scannedRows));
         }
-        if (includesReferences) {
+        if (isRetry || !manager.getTable().listBlocked(owner, pending.references).isEmpty()) {
             locks = LockPlanner.addReferences(locks, pending, settings);
         }
-        if (locks.isEmpty()) {
+        if (locks.isEmpty() || (!isRetry && !data.getStatementLocks().tryCountEarlierRequest())) {
             return;
         }
         if (!pending.immediateLocks.isEmpty()) {

@@ -93,6 +93,9 @@ final class PendingLocks {
     /** Whether the statement's certified plain reads count as {@link #currentReads}. */
     boolean hasCurrentPlainReads;
 
+    /** The NOWAIT and SKIP LOCKED reads of a call that {@link EarlierLocks} has preceded. */
+    int immediateReadCount;
+
     /** Whether the execution has run a trigger or function. */
     boolean hasRunProgram;
 

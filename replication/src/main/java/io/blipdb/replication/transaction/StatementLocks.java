@@ -41,6 +41,7 @@ final class StatementLocks {
     private final long startSeqno;
 
     private boolean hasFirstSnapshotRead;
+    private int earlierRequestCount;
 
     private PendingLocks pending = new PendingLocks();
     private @Nullable ImmediateLocks immediateLocks;
@@ -247,6 +248,26 @@ final class StatementLocks {
         if (restarts.isAllowed() && !settings.getPolicy().isReplay()) {
             pending.programReads = PendingLocks.appendCoverable(pending.programReads, read);
         }
+    }
+
+    /** Its references take no locks, so only certification finds the commit of a parent's holder. A conflict retries it. */
+    void certifyProgramReadsOfSingleStatement() {
+        if (getKind().isSingleStatement()) {
+            if (pending.dependsOnParentHolders() && restarts.isAllowed()) {
+                pending.programReads.forEach(data.getTable()::addAccess);
+            }
+            pending.programReads = List.of();
+        }
+    }
+
+    /** Counts a request of {@link EarlierLocks}, and returns false if it must be omitted. */
+    boolean tryCountEarlierRequest() {
+        // One for each read so far, and one for changed rows. A lock that depends on the time is new in every execution.
+        if (earlierRequestCount > pending.immediateReadCount) {
+            return false;
+        }
+        earlierRequestCount++;
+        return true;
     }
 
     void recordFirstSnapshotRead() {

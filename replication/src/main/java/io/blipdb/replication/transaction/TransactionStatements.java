@@ -222,6 +222,7 @@ final class TransactionStatements implements StatementControl {
                     && !settings.getPolicy().kind().isSingleStatement()) {
                 getData().omitRejectedRows();
             }
+            getData().getStatementLocks().certifyProgramReadsOfSingleStatement();
             PendingLocks pending = getData().getStatementLocks().getPending();
             List<Lock> gaps = pending.gaps;
             EarlierLocks.acquireLocksOfRetry(getData());
@@ -477,10 +478,6 @@ final class TransactionStatements implements StatementControl {
             prepareSnapshotRead(key);
         }
         if (isCurrentProgramRead(key, kind)) {
-            if (settings.getPolicy().kind().isSingleStatement()) {
-                // Its references take no locks, so only certification finds the commit of a parent's holder.
-                return AccessKind.READ;
-            }
             getData().getStatementLocks().addProgramRead(new Access(AccessKind.READ, key, end, ColumnMask.ALL));
         }
         ParentLocks parents = data == null ? null : data.findParentLocks();

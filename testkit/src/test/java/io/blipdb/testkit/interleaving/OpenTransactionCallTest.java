@@ -88,6 +88,44 @@ class OpenTransactionCallTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    void callEndsIfEachExecutionNeedsAnotherEarlierLock(String option) {
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE lock_random_seat() BEGIN
+                  DECLARE seat_id INT DEFAULT 2 + RAND() * 1e9;
+                  START TRANSACTION;
+                  UPDATE seat SET buyer = 1 WHERE id = seat_id;
+                  SELECT name INTO @name FROM event WHERE id = 1 FOR UPDATE %s;
+                  COMMIT;
+                END""".formatted(option));
+
+        assertThat(cluster.tryStatement(caller, "CALL lock_random_seat()")).isZero();
+
+        assertThat(cluster.getTransactionManager(1).getStatus().counters().get("cluster_lock_requests")).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
+    void readThatDoesNotWaitLocksAfterAnEarlierParent(String option) {
+        cluster.executeStatement(other, "CREATE TABLE orders (id INT PRIMARY KEY, event_id INT, FOREIGN KEY (event_id) REFERENCES event (id))");
+        cluster.executeStatement(other, """
+                CREATE PROCEDURE order_seat() BEGIN
+                  START TRANSACTION;
+                  INSERT INTO orders VALUES (1, 1);
+                  SELECT id INTO @seat FROM seat WHERE id = 1 FOR UPDATE %s;
+                  COMMIT;
+                END""".formatted(option));
+        cluster.executeScript(other, "BEGIN; " + LOCK_EVENT);
+        cluster.runLogRound();
+        CompletableFuture<Response> call = cluster.startStatement(caller, "CALL order_seat()");
+
+        assertThat(cluster.tryStatement(other, LOCK_SEAT)).isZero();
+
+        cluster.executeStatement(other, "COMMIT");
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"id = 1", "id < 3"})
     void lockedRowFailsNowaitBeforeTheWaitOfALaterStatement(String condition) {
         cluster.executeStatement(other, """

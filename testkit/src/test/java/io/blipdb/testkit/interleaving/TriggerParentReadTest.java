@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,21 @@ class TriggerParentReadTest {
         assertThat(lock).isNotDone();
         cluster.executeStatement(buyer, "ROLLBACK");
         assertThat(cluster.awaitResult(lock).errorNumber()).isZero();
+    }
+
+    /** RELEASE_LOCK makes the statement unrepeatable, as the file of LOAD DATA LOCAL does. */
+    @Test
+    void autocommitWriteThatCannotBeRepeatedSurvivesAChangeOfWhatItsTriggerHasRead() {
+        createTrigger("READ-COMMITTED", "AFTER");
+        cluster.executeScript(buyer, BUY_TICKET + "; DO GET_LOCK('sale', 0)");
+        cluster.executeStatement(holder, "CREATE TRIGGER delay AFTER INSERT ON ticket FOR EACH ROW DO RELEASE_LOCK('sale') + SLEEP(1)");
+
+        CompletableFuture<Response> insert = cluster.startStatement(buyer, BUY_TICKET);
+        cluster.executeStatement(holder, "INSERT INTO closing VALUES (2)");
+
+        assertThat(cluster.waitInRealTime(insert::isDone)).isTrue();
+        // On a slow machine the trigger can follow the closing.
+        assertThat(insert.join().errorNumber()).isIn(0, 1644);
     }
 
     private void createTrigger(String level, String timing) {
