@@ -12,9 +12,9 @@ Found by an independent test (`starved_node_does_not_chain_calls`, `hot_sale_wai
 
 ## Fix
 
-A chain lasts until its first writeset has committed, if that is later than 20 ms, and counts ticks for a call's timeout. The 30 calls take 8 requests.
+A chain lasts for two commit rounds, if that is later than 20 ms, and counts ticks for a call's timeout. With one round the 30 calls took 6 to 12 requests, too many in 7 of 90 runs.
 The next chain takes the groups over unchanged. The longest call of that load then took 4.2 s, beside transactions of 1.6 s.
 
 **Tests.** `ChainedCallTest.callsOfAStarvedNodeShareALockRequest`, and `ChainTest`.
 
-**Cost.** Where a round takes more than 20 ms, a chain with enough waiting calls holds its row for two rounds instead of one.
+**Cost.** Where a round takes more than 10 ms, a chain with enough waiting calls holds its row for three rounds.

@@ -42,8 +42,8 @@ final class Chain {
 
     LockPolicy.Order successorOrder = LockPolicy.Order.YIELDING_KEYS;
 
-    /** Whether a writeset of it has committed, so that it has lasted for a round. */
-    volatile boolean hasCommitted;
+    /** The commit rounds that its writesets have completed one after another. */
+    volatile int roundCount;
 
     long startNanos;
     int activationCount;

@@ -23,6 +23,7 @@ public final class ChainMember {
     private final long timeoutNanos;
     private final Map<RowKey, ExpectedValue> usedValues = new LinkedHashMap<>();
     private boolean keepsLocks;
+    private int startRoundCount;
     private volatile boolean hasFailed;
 
     final Waiter waiter;
@@ -93,6 +94,7 @@ public final class ChainMember {
 
     /** Precedes the broadcast of the statement's writeset. */
     public ChainHeader prepareCommit() {
+        startRoundCount = getChain().roundCount;
         keepsLocks = chains.tryKeepLocks(getChain());
         return new ChainHeader(List.copyOf(usedValues.values()), keepsLocks);
     }
@@ -113,7 +115,7 @@ public final class ChainMember {
         if (hasFailed || !keepsLocks) {
             chains.endChain(getChain(), isCommitted);
         } else {
-            getChain().hasCommitted = true;
+            getChain().roundCount = startRoundCount + 1;
         }
     }
 

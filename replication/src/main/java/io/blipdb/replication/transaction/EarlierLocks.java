@@ -62,14 +62,20 @@ final class EarlierLocks {
                 .collect(partitioningBy(EarlierLocks::isExclusion));
         List<Lock> keys = concat(
                 requireNonNull(keysByExclusion.get(true)),
-                manager.getTable().listBlocked(owner, concat(requireNonNull(keysByExclusion.get(false)), isRetry ? List.of() : pending.writtenEntries)));
+                manager.getTable()
+                        .listBlocked(
+                                owner,
+                                concat(
+                                        requireNonNull(keysByExclusion.get(false)),
+                                        isRetry ? List.of() : pending.writtenEntries)));
         List<Lock> locks =
                 LockSets.coverLocks(manager.getTable().listNewLocks(owner, concat(keys, pending.readRanges)));
         List<Lock> scannedRows = manager.getTable().listNewLocks(owner, pending.listScannedRows(LockWaitPolicy.WAIT));
         if (!scannedRows.isEmpty() && LockSets.fitsRequest(concat(locks, scannedRows))) {
             locks = LockSets.coverLocks(concat(locks, scannedRows));
         }
-        if (isRetry || !manager.getTable().listBlocked(owner, pending.references).isEmpty()) {
+        if (isRetry
+                || !manager.getTable().listBlocked(owner, pending.references).isEmpty()) {
             locks = LockPlanner.addReferences(locks, pending, settings);
         }
         if (locks.isEmpty() || (!isRetry && !data.getStatementLocks().tryCountEarlierRequest())) {

@@ -262,7 +262,8 @@ final class StatementLocks {
 
     /** Counts a request of {@link EarlierLocks}, and returns false if it must be omitted. */
     boolean tryCountEarlierRequest() {
-        // One for each read so far, and one for changed rows. A lock that depends on the time is new in every execution.
+        // One for each read so far, and one for changed rows. A lock that depends on the time is new in every
+        // execution.
         if (earlierRequestCount > pending.immediateReadCount) {
             return false;
         }

@@ -101,13 +101,16 @@ class OpenTransactionCallTest {
 
         assertThat(cluster.tryStatement(caller, "CALL lock_random_seat()")).isZero();
 
-        assertThat(cluster.getTransactionManager(1).getStatus().counters().get("cluster_lock_requests")).isLessThan(10);
+        assertThat(cluster.getTransactionManager(1).getStatus().counters().get("cluster_lock_requests"))
+                .isLessThan(10);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"NOWAIT", "SKIP LOCKED"})
     void readThatDoesNotWaitLocksAfterAnEarlierParent(String option) {
-        cluster.executeStatement(other, "CREATE TABLE orders (id INT PRIMARY KEY, event_id INT, FOREIGN KEY (event_id) REFERENCES event (id))");
+        cluster.executeStatement(
+                other,
+                "CREATE TABLE orders (id INT PRIMARY KEY, event_id INT, FOREIGN KEY (event_id) REFERENCES event (id))");
         cluster.executeStatement(other, """
                 CREATE PROCEDURE order_seat() BEGIN
                   START TRANSACTION;

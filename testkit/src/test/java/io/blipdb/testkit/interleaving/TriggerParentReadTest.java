@@ -1,11 +1,11 @@
 package io.blipdb.testkit.interleaving;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,7 +131,8 @@ class TriggerParentReadTest {
     void autocommitWriteThatCannotBeRepeatedSurvivesAChangeOfWhatItsTriggerHasRead() {
         createTrigger("READ-COMMITTED", "AFTER");
         cluster.executeScript(buyer, BUY_TICKET + "; DO GET_LOCK('sale', 0)");
-        cluster.executeStatement(holder, "CREATE TRIGGER delay AFTER INSERT ON ticket FOR EACH ROW DO RELEASE_LOCK('sale') + SLEEP(1)");
+        cluster.executeStatement(
+                holder, "CREATE TRIGGER delay AFTER INSERT ON ticket FOR EACH ROW DO RELEASE_LOCK('sale') + SLEEP(1)");
 
         CompletableFuture<Response> insert = cluster.startStatement(buyer, BUY_TICKET);
         cluster.executeStatement(holder, "INSERT INTO closing VALUES (2)");
