@@ -90,6 +90,4 @@ In the tests of the speed changes, on overloaded machines:
 - One release that grants thousands of requests, each of which then searches far for a cycle, may be quadratic within one log entry.
 - `CounterReservations.checkWrites` does not test a passing upgrade against the columns that the passed holders have read. `LockRules.mayCloseCycle` may miss a request that has released all of its holder's locks.
 - An index on an ordinary expression may keep values of release 0.2.0 between the upgrade and [the scan of its row](table-migration.md). A test needs a new fixture, and a way to suspend that scan.
-- A replica records the heartbeat that is forwarded back to it (`HolderMonitor.recordHeartbeat`). If that is over 150 ms old, it may revoke its own holders. `pendingMaintenanceCount` then stays above 0, and it revokes and releases nothing more.
-  One run with a round trip of 220 ms showed no symptom, but could not observe that counter.
 - A program that is logged for MariaDB before the view that it reads exists probably gets 1267 there.

@@ -82,7 +82,12 @@ final class HolderMonitor {
             for (int count = Member.isLearnerId(group.getLocalMemberId()) ? reader.readLength() : 0;
                     count > 0;
                     count--) {
-                recordHeartbeat(reader.readByte(), new Progress(nowNanos, reader.readVarint()));
+                int nodeId = reader.readByte();
+                var progress = new Progress(nowNanos, reader.readVarint());
+                // This replica's own is a round trip old, and would make it revoke its own holders.
+                if (nodeId != group.getLocalMemberId()) {
+                    recordHeartbeat(nodeId, progress);
+                }
             }
         }
     }
