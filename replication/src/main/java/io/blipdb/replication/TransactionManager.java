@@ -125,10 +125,10 @@ public interface TransactionManager {
     /** Returns the ids of the transactions of all nodes that hold explicit locks, by keyspace id. It visits every lock. */
     SetMultimap<Integer, Long> getLockHolderIdsByKeyspace();
 
-    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as of the applied seqno. */
+    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds or awaits locks, as of the applied seqno. */
     boolean hasEarlierLockHolder(long ownerId, int attempt);
 
-    /** Returns the owner ids whose locks another attempt can take over, as of the applied seqno. */
+    /** Returns the owner ids whose locks or waits another attempt can take over, as of the applied seqno. */
     List<Long> listLockOwnerIds();
 
     /**

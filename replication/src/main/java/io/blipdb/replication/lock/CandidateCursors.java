@@ -34,7 +34,7 @@ final class CandidateCursors {
         }
         List<Lock> locks = request.locks();
         Integer previousIndex = startIndexesByList.putIfAbsent(locks, 0);
-        if (previousIndex == null) {
+        if (previousIndex == null || request.stopsAtDenial()) {
             return request;
         }
         int index = previousIndex;

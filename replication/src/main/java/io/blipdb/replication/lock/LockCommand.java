@@ -50,10 +50,28 @@ sealed interface LockCommand {
     /**
      * Takes the first {@code maxCount} of {@code locks} that need no wait, and with which no commit after
      * {@code sinceSeqno} conflicts. It leaves a wait of the transaction in place.
+     *
+     * @param stopsAtDenial whether it takes no lock behind one that it cannot take, which needs cluster version 6
      */
     record TryAcquire(
-            long transactionId, long requestId, OwnerIdentity identity, int maxCount, long sinceSeqno, List<Lock> locks)
-            implements Request {}
+            long transactionId,
+            long requestId,
+            OwnerIdentity identity,
+            boolean stopsAtDenial,
+            int maxCount,
+            long sinceSeqno,
+            List<Lock> locks)
+            implements Request {
+        TryAcquire(
+                long transactionId,
+                long requestId,
+                OwnerIdentity identity,
+                int maxCount,
+                long sinceSeqno,
+                List<Lock> locks) {
+            this(transactionId, requestId, identity, false, maxCount, sinceSeqno, locks);
+        }
+    }
 
     /** Moves the locks of an earlier attempt of {@code identity} to this transaction. */
     record TakeOver(long transactionId, long requestId, OwnerIdentity identity) implements Request {}

@@ -25,6 +25,7 @@ public final class LockEntryFormat {
     private static final int CANCEL_WAIT = 4;
     private static final int REVOKE = 5;
     private static final int REPLACE_KEYSPACES = 6;
+    private static final int TRY_ACQUIRE_PREFIX = 7;
 
     /** Added to the type of a request whose identity is followed by its stream. */
     private static final int STREAM_FLAG = 0x40;
@@ -98,7 +99,8 @@ public final class LockEntryFormat {
                 writeLocks(writer, request.releasedLocks());
             }
             case TryAcquire request -> {
-                writeRequestHeader(writer, TRY_ACQUIRE, request.requestId(), request.identity());
+                int type = request.stopsAtDenial() ? TRY_ACQUIRE_PREFIX : TRY_ACQUIRE;
+                writeRequestHeader(writer, type, request.requestId(), request.identity());
                 writer.writeVarint(request.maxCount()).writeVarint(request.sinceSeqno());
                 writeCandidates(writer, request.locks(), candidateLists);
             }
@@ -163,11 +165,12 @@ public final class LockEntryFormat {
                         reader.readBoolean(),
                         readLocks(reader),
                         readLocks(reader));
-            case TRY_ACQUIRE, TRY_ACQUIRE | STREAM_FLAG ->
+            case TRY_ACQUIRE, TRY_ACQUIRE | STREAM_FLAG, TRY_ACQUIRE_PREFIX, TRY_ACQUIRE_PREFIX | STREAM_FLAG ->
                 new TryAcquire(
                         transactionId,
                         reader.readVarint(),
                         readIdentity(reader, type),
+                        (type & ~STREAM_FLAG) == TRY_ACQUIRE_PREFIX,
                         reader.readVarintAsInt(),
                         reader.readVarint(),
                         readCandidates(reader, candidateLists));

@@ -101,6 +101,11 @@ final class LockHolder {
         return identity.isMovable() && hasLocks();
     }
 
+    /** Like {@link #hasMovableLocks}, but includes a wait. No fence ends that, so it may yet be granted. */
+    boolean holdsOrAwaitsMovableLocks() {
+        return identity.isMovable() && (hasLocks() || queuedRequest != null);
+    }
+
     /** A transaction requests such a lock only as its first. */
     boolean hasPreemptibleLock() {
         return hasLocks() && locks[0].flag() == LockFlag.PREEMPTIBLE;

@@ -374,6 +374,18 @@ public final class LockManager {
     /** See {@link LockCommand.TryAcquire}. It converts the implicit locks on {@code keys}. {@link LockTableReader#listDenied} tells the result. */
     public CompletableFuture<@Nullable Void> requestAvailableLocks(
             LockOwner owner, List<Lock> locks, List<Lock> keys, int maxCount, long sinceSeqno) {
+        return requestAvailableLocks(owner, locks, keys, false, maxCount, sinceSeqno);
+    }
+
+    /** Requests {@code locks} up to the first that needs a wait. Below cluster version 6 it also gets the free ones behind that. */
+    public CompletableFuture<@Nullable Void> requestAvailablePrefix(LockOwner owner, List<Lock> locks) {
+        boolean stopsAtDenial =
+                sharedTable.readOptimistically(current -> current.getRules().version().isAtLeast(VersionRange.VERSION_6));
+        return requestAvailableLocks(owner, locks, locks, stopsAtDenial, locks.size(), Long.MAX_VALUE);
+    }
+
+    private CompletableFuture<@Nullable Void> requestAvailableLocks(
+            LockOwner owner, List<Lock> locks, List<Lock> keys, boolean stopsAtDenial, int maxCount, long sinceSeqno) {
         CompletableFuture<@Nullable Void> failure = findRefusal();
         if (failure != null) {
             return failure;
@@ -381,7 +393,7 @@ public final class LockManager {
         return sendRequest(
                 owner,
                 keys,
-                id -> new LockCommand.TryAcquire(owner.id, id, owner.identity, maxCount, sinceSeqno, locks),
+                id -> new LockCommand.TryAcquire(owner.id, id, owner.identity, stopsAtDenial, maxCount, sinceSeqno, locks),
                 LockPurpose.PROGRESS,
                 Long.MAX_VALUE);
     }

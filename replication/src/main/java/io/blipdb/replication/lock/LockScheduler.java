@@ -103,6 +103,9 @@ final class LockScheduler {
         }
         Set<Lock> passedIntentions = new HashSet<>();
         for (int index = 0; index < request.locks().size() && grantedCount < request.maxCount(); index++) {
+            if (request.stopsAtDenial() && grantedCount < index) {
+                break;
+            }
             Lock lock = request.locks().get(index);
             granted.prepareSearch(lock);
             Lock intention = rules.mayHaveTableLock(lock) ? lock.toIntention() : null;

@@ -134,14 +134,18 @@ public final class LockTableReader {
         });
     }
 
-    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds locks, as far as this node knows. */
+    /** Returns whether an attempt of {@code ownerId} before {@code attempt} holds or awaits locks, as far as this node knows. */
     public boolean hasEarlierAttempt(long ownerId, int attempt) {
-        return hasEarlierAttempt(new OwnerIdentity(ownerId, attempt));
+        var identity = new OwnerIdentity(ownerId, attempt);
+        return table.readOptimistically(current -> {
+            LockHolder latest = current.getRules().holders().findLatestAttempt(identity);
+            return latest != null && latest.holdsOrAwaitsMovableLocks() && latest.identity.precedes(identity);
+        });
     }
 
     public List<Long> listOwnerIds() {
         return readTable(current -> current.getHolders().stream()
-                .filter(LockHolder::hasMovableLocks)
+                .filter(LockHolder::holdsOrAwaitsMovableLocks)
                 .map(holder -> holder.identity.ownerId())
                 .toList());
     }

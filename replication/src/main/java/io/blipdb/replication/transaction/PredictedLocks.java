@@ -82,8 +82,7 @@ final class PredictedLocks implements LockPrefetch {
             return null;
         }
         List<Lock> request = List.copyOf(locks);
-        CompletableFuture<@Nullable Void> answer =
-                manager.requestAvailableLocks(owner, request, request, request.size(), Long.MAX_VALUE);
+        CompletableFuture<@Nullable Void> answer = manager.requestAvailablePrefix(owner, request);
         if (answer.isCompletedExceptionally()) {
             // A refusal, as on a full disk, belongs to the first statement that needs a new lock.
             locks.clear();

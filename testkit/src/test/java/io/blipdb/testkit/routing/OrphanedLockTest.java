@@ -13,6 +13,7 @@ import io.blipdb.testkit.simulation.fault.ProcessFaults;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,80 @@ class OrphanedLockTest {
         assertThat(router.executeRequest(client, LOCK_QUERY))
                 .as("the free rows")
                 .containsExactly("1");
+    }
+
+    /** The first attempt is only queued at the move, and the row's holder commits before that wait is revoked. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK; BEGIN; ", "ROLLBACK AND CHAIN; "})
+    void repeatedRequestDoesNotQueueBehindItsFirstAttempt(String prefix) {
+        String waitingQuery = "SELECT id FROM shop.seat WHERE id = 1 FOR UPDATE";
+        SimulatedClient waiter = router.openClient();
+        router.executeRequest(waiter, "INSERT INTO shop.seat VALUES (2); SET innodb_lock_wait_timeout = 2");
+        SimulatedNode node = router.findNode(waiter);
+        router.executeRequest(waiter, "BEGIN; SELECT id FROM shop.seat WHERE id = 2 FOR UPDATE");
+        SimulatedClient holder = beginOnAnotherNode(node);
+        router.executeRequest(holder, waitingQuery);
+        CompletableFuture<Response> response = ScriptedRouter.sendCommand(waiter, COM_QUERY, prefix + waitingQuery);
+        cluster.runFor(Duration.ofMillis(50));
+
+        Runnable resume = ProcessFaults.pauseNode(node);
+        long waitCount = countRowLockWaitsBeside(node);
+        cluster.waitUntil(() -> countRowLockWaitsBeside(node) > waitCount, () -> "the repeated request is queued");
+        router.executeRequest(holder, "COMMIT");
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+        resume.run();
+
+        assertThat(router.awaitResponse(response).errorNumber()).isZero();
+        assertThat(response.join().values()).containsExactly("1");
+    }
+
+    /** Only the first attempt waits for the row, so no lock request of the second one takes that wait over. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; COMMIT"})
+    void repeatedRequestWithoutALockEndsTheWaitOfItsFirstAttempt(String suffix) {
+        SimulatedClient waiter = router.openClient();
+        SimulatedNode node = router.findNode(waiter);
+        router.executeRequest(waiter, "SET transaction_isolation = 'READ-COMMITTED'; BEGIN");
+        SimulatedClient holder = beginOnAnotherNode(node);
+        router.executeRequest(holder, LOCK_QUERY);
+        String request = "SELECT id FROM shop.seat WHERE id = IF(@@wsrep_node_name = 'node%d', 1, NULL) FOR UPDATE"
+                .formatted(node.getId());
+        CompletableFuture<Response> response =
+                ScriptedRouter.sendCommand(waiter, COM_QUERY, request + suffix);
+        cluster.runFor(Duration.ofMillis(50));
+
+        var _ = ProcessFaults.pauseNode(node);
+        assertThat(router.awaitResponse(response).errorNumber()).isZero();
+        router.executeRequest(holder, "COMMIT");
+        cluster.runFor(ScriptedRouter.BLIP_DURATION);
+
+        assertThat(router.executeRequest(holder, LOCK_QUERY)).as("the free rows").containsExactly("1");
+    }
+
+    /** The stalled store hides the holder's lock from the dry run of the batch, and the denial from its node. */
+    @Test
+    void movedBatchHoldsNoLockBehindTheOneThatItAwaits() {
+        String lockQuery = "SELECT id FROM shop.seat WHERE id = 3 FOR UPDATE";
+        String firstDelete = "DELETE FROM shop.seat WHERE id = 1";
+        String secondDelete = "DELETE FROM shop.seat WHERE id = 2";
+        SimulatedClient client = router.openClient();
+        router.executeRequest(client, "INSERT INTO shop.seat VALUES (2), (3)");
+        SimulatedNode node = router.findNode(client);
+        router.executeRequest(client, "BEGIN; " + lockQuery);
+        SimulatedClient holder = beginOnAnotherNode(node);
+        Runnable resume = ProcessFaults.stallDevice(node.getStoreDevice());
+        router.executeRequest(holder, firstDelete);
+        long requestCount = countLockRequests(node);
+        CompletableFuture<Response> batch =
+                ScriptedRouter.sendCommand(client, COM_QUERY, firstDelete + "; " + secondDelete);
+        cluster.waitUntil(() -> countLockRequests(node) > requestCount, () -> "the node requests the locks");
+        cluster.runFor(Duration.ofMillis(20));
+        router.pauseNode(node.getId(), ScriptedRouter.BLIP_DURATION);
+        resume.run();
+
+        router.executeRequest(holder, secondDelete + "; COMMIT");
+        assertThat(router.awaitResponse(batch).errorNumber()).isZero();
+        assertThat(router.getFailoverMoveCount()).isPositive();
     }
 
     /** The request follows the fence in the log. Its node learns of neither the fence nor the move, and releases nothing. */
@@ -312,6 +387,15 @@ class OrphanedLockTest {
         assertThat(router.executeRequest(other, "SELECT id FROM shop.seat")).containsExactly("1");
     }
 
+    private SimulatedClient beginOnAnotherNode(SimulatedNode excludedNode) {
+        SimulatedClient client = Stream.generate(router::openClient)
+                .filter(opened -> router.findNode(opened).getId() != excludedNode.getId())
+                .findFirst()
+                .orElseThrow();
+        router.executeRequest(client, "BEGIN");
+        return client;
+    }
+
     /** Leaves {@code holder} with a named lock and a row lock, in the wait for another named lock. */
     private void startPinnedRequest(SimulatedClient holder) {
         router.executeRequest(router.openClient(), "DO GET_LOCK('held', 0)");
@@ -344,11 +428,18 @@ class OrphanedLockTest {
                 .sum();
     }
 
+    private long countRowLockWaitsBeside(SimulatedNode excludedNode) {
+        return cluster.getNodes().getNodes().stream()
+                .filter(node -> node.getId() != excludedNode.getId())
+                .mapToLong(node -> getCounter(node, "row_lock_waits"))
+                .sum();
+    }
+
     private static long countLockRequests(SimulatedNode node) {
-        return node.getProcess()
-                .getTransactionManager()
-                .getStatus()
-                .counters()
-                .getOrDefault("cluster_lock_requests", 0L);
+        return getCounter(node, "cluster_lock_requests");
+    }
+
+    private static long getCounter(SimulatedNode node, String name) {
+        return node.getProcess().getTransactionManager().getStatus().counters().getOrDefault(name, 0L);
     }
 }

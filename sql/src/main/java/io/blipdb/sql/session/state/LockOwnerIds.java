@@ -1,7 +1,5 @@
 package io.blipdb.sql.session.state;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
@@ -29,6 +27,7 @@ public final class LockOwnerIds {
             TransactionManager manager, long anyOwnerId, int attempt, LongPredicate isReleased, Executor eventLoop) {
         return CompletableFuture.allOf(manager.listLockOwnerIds().stream()
                 .filter(ownerId -> ((ownerId ^ anyOwnerId) & ~COUNTER_MASK) == 0 && isReleased.test(ownerId))
+                .filter(ownerId -> manager.hasEarlierLockHolder(ownerId, attempt))
                 .map(ownerId -> releaseLocks(manager, ownerId, attempt, eventLoop))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -42,13 +41,12 @@ public final class LockOwnerIds {
         return (ownerId & ~COUNTER_MASK) | ((ownerId + delta) & COUNTER_MASK);
     }
 
-    /** Takes the locks of an attempt of {@code ownerId} before {@code attempt} over, and releases them. */
+    /** Takes the locks and the wait of an attempt of {@code ownerId} before {@code attempt} over, and releases them. */
     static CompletableFuture<?> releaseLocks(
             TransactionManager manager, long ownerId, int attempt, Executor eventLoop) {
         Transaction successor = manager.begin(IsolationLevel.READ_COMMITTED, eventLoop);
         successor.getLockOwnership().setLockOwner(ownerId, attempt);
-        CompletableFuture<?> takeover =
-                requireNonNullElse(successor.getLockOwnership().adoptLocks(), CompletableFuture.completedFuture(null));
+        CompletableFuture<?> takeover = successor.getLockOwnership().takeOverLocks();
         return takeover.handleAsync((_, _) -> successor.rollback(), eventLoop).thenCompose(release -> release);
     }
 }

@@ -28,6 +28,9 @@ public final class RoutedLockOwner {
     /** See {@link #releaseAbandonedLocks}. */
     private @Nullable CompletableFuture<?> abandonedLockRelease;
 
+    /** The id of the transaction that was open when {@link #abandonedLockRelease} began, or 0. */
+    private long keptOwnerId;
+
     /** Names each later transaction, so that one with a higher {@code moveCount} can take over its row locks. */
     public void setRoutedConnection(long connectionId, int moveCount) {
         if (!isRouted()) {
@@ -122,9 +125,15 @@ public final class RoutedLockOwner {
         }
         long currentId = ownerId;
         int attempt = moveCount;
+        keptOwnerId = keepsCurrentId ? currentId : 0;
         abandonedLockRelease = (wasCopy ? awaitBarrier(manager, eventLoop) : CompletableFuture.completedFuture(true))
                 .thenCompose(_ -> LockOwnerIds.releaseEarlierAttempts(
                         manager, currentId, attempt, id -> !keepsCurrentId || id != currentId, eventLoop));
+    }
+
+    /** Returns the id of a transaction that the first request after a move has ended, or 0. It may have left a wait. */
+    long getEndedOwnerId() {
+        return keptOwnerId == ownerId ? 0 : keptOwnerId;
     }
 
     private static CompletableFuture<?> awaitBarrier(TransactionManager manager, Executor eventLoop) {

@@ -519,6 +519,9 @@ public final class SessionTransaction {
 
     /** Follows the first request after a move, which may have ended before it took over the locks of its earlier attempt. */
     public void releaseUnadoptedLocks() {
+        if (lockOwner.getEndedOwnerId() != 0) {
+            releaseEarlierAttempt(lockOwner.getEndedOwnerId());
+        }
         if (!lockOwner.isTakeoverPending()) {
             releaseEarlierAttempt();
         }
