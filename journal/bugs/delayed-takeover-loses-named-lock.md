@@ -16,5 +16,5 @@ A node that aborts the transaction of a silent router keeps the stream, and with
 **Tests.** `LockHolderMoveTest.writerLeavesTheSilentTargetOfItsMoveWithinTheTakeoverTimeout`, `readerKeepsItsNamedLockIfTheTargetOfItsMoveIsSilent` and
 `namedLockOutlastsTheLossOfRowLocksDuringAPauseOfTheRouter`.
 
-**Cost.** A resumption has no acknowledgement, so a writer that has been idle since a completed move also leaves, and [gets 1213 from a cut of 7 s](repeated-cut-fails-routed-writer.md) if its replay differs.
-That now applies to a reader with named locks too.
+**Cost.** A resumption had no acknowledgement, so a writer that had been idle since a completed move also left, and [got 1213 from a cut of 7 s](repeated-cut-fails-routed-writer.md) if its replay differed.
+That applied to a reader with named locks too.

@@ -179,7 +179,7 @@ final class ChannelEndpoint implements FrameListener {
             case PING -> answerPing(Ping.readFrom(body));
             case FENCE -> orderFence(FenceRequest.readFrom(body));
             case OPEN -> startLogin(streamId, Fields.readAddress(body), ByteBufUtil.getBytes(body));
-            case RESUME -> resumeSession(streamId, Resumption.readFrom(body));
+            case RESUME -> resumeSession(streamId, Resumption.readFrom(body), body.isReadable());
             default -> {
                 StreamTransport stream = streams.get(streamId);
                 if (stream != null) {
@@ -243,13 +243,13 @@ final class ChannelEndpoint implements FrameListener {
         }
     }
 
-    private void resumeSession(int streamId, Resumption resumption) {
+    private void resumeSession(int streamId, Resumption resumption, boolean confirmsTakeover) {
         ResumedSession resumed = ResumedSession.verify(resumption, getSigner());
         if (resumed == null) {
             sink.sendFrame(FrameType.CLOSE, streamId);
         } else {
             RoutedSettings settings = resumed.settings();
-            addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed);
+            addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed, confirmsTakeover);
         }
     }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stay of a routed session on this node. While the router may move the session, each commit carries a tag with its
- * outcome. Anything else that lasts, and a commit whose outcome is too large, first has the router promise to stay.
+ * outcome, or with a reference to the router's copy of a large one. Anything else that lasts first has the router promise to stay.
  */
 final class StreamTransport implements Transport {
     /** Every node holds the latest outcome of every stream in memory. */
@@ -64,9 +64,17 @@ final class StreamTransport implements Transport {
     private byte @Nullable [] deferredInput;
 
     private @Nullable CompletableFuture<Boolean> pin;
+
+    /** The router's answer to a large outcome: the reference to its copy, or no bytes if it has pinned the session. */
+    private @Nullable CompletableFuture<byte[]> outcomeReference;
+
     private int responseCount;
     private boolean hasSentOutput;
     private boolean isPromotable;
+
+    /** Routers of release 0.4.0 do not know {@link FrameType#RESUMED}. */
+    private boolean confirmsTakeover;
+
     private boolean isCloseDeferred;
     private boolean isEnded;
     private boolean isMoving;
@@ -132,7 +140,8 @@ final class StreamTransport implements Transport {
         sendTicket(new Challenge(connection.getAuthenticator().getHandshake().nonce()), steps);
     }
 
-    void resumeSession(ResumedSession resumed) {
+    void resumeSession(ResumedSession resumed, boolean confirmsTakeover) {
+        this.confirmsTakeover = confirmsTakeover;
         session.getMigration().setResuming(true);
         session.getMigration().getKillHistory().restoreRequestIds(RoutedKillHistory.decodeRequestIds(resumed));
         endpoint.getLoop().addConnection(connection);
@@ -156,11 +165,7 @@ final class StreamTransport implements Transport {
                 checkArgument(body.readableBytes() <= FrameSink.MAX_CHUNK_BYTES, "a router sent too long a preview");
                 connection.setPreview(ByteBufUtil.getBytes(body));
             }
-            case PINNED -> {
-                if (pin != null) {
-                    pin.complete(true);
-                }
-            }
+            case PINNED -> receivePinAnswer(ByteBufUtil.getBytes(body));
             case CREDIT -> {
                 output.addCredit(body.readInt());
                 if (body.isReadable()) {
@@ -358,9 +363,17 @@ final class StreamTransport implements Transport {
         // An ended stream has released part of its session, which an outcome would pass on to the router.
         byte[] outcome =
                 isEnded || pin != null || hasSentOutput || !exporter.isResumable() ? null : encodeOutcome(commit);
-        return outcome == null
-                ? pinSession().<@Nullable CommitTag>thenApply(_ -> null)
-                : CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));
+        if (outcome == null) {
+            return pinSession().<@Nullable CommitTag>thenApply(_ -> null);
+        }
+        if (outcome.length <= MAX_OUTCOME_BYTES) {
+            return CompletableFuture.<@Nullable CommitTag>completedFuture(new CommitTag(endpoint.getId(), id, outcome));
+        }
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        outcomeReference = answer;
+        output.sendFrame(FrameType.PIN, body -> body.writeBytes(outcome));
+        return answer.<@Nullable CommitTag>thenApply(
+                reference -> reference.length == 0 ? null : new CommitTag(endpoint.getId(), id, reference));
     }
 
     @Override
@@ -443,6 +456,21 @@ final class StreamTransport implements Transport {
             requireNonNull(resumer).skipReplay();
         } else {
             endStream();
+        }
+    }
+
+    /** Without a {@code reference} the session is pinned, whichever PIN that answers. */
+    private void receivePinAnswer(byte[] reference) {
+        checkArgument(reference.length <= MAX_OUTCOME_BYTES, "a router sent a reference of %s bytes", reference.length);
+        CompletableFuture<byte[]> answer = outcomeReference;
+        outcomeReference = null;
+        if (reference.length == 0 && pin != null) {
+            pin.complete(true);
+        } else if (reference.length == 0 && answer != null) {
+            pin = CompletableFuture.completedFuture(true);
+        }
+        if (answer != null) {
+            answer.complete(reference);
         }
     }
 
@@ -540,6 +568,12 @@ final class StreamTransport implements Transport {
         } else if (!isEnded) {
             resumer = null;
             exporter.markResumed(resumed);
+            if (confirmsTakeover
+                    && result == SessionResumer.Result.RESUMED
+                    && !resumed.resumption().record().isEmpty()
+                    && !session.getState().getTransaction().getLockOwner().isTakeoverPending()) {
+                output.sendFrame(FrameType.RESUMED, _ -> {});
+            }
             if (deferredInput != null) {
                 ByteBuf request = Unpooled.wrappedBuffer(deferredInput);
                 deferredInput = null;
@@ -561,7 +595,7 @@ final class StreamTransport implements Transport {
                 progress == null ? null : new CommitOutcome(responseCount, progress, response.toByteArray()).encode();
         response.truncate(0);
         response.releaseBuffer();
-        return outcome == null || outcome.length > MAX_OUTCOME_BYTES ? null : outcome;
+        return outcome == null || outcome.length > CommitOutcome.MAX_STORED_BYTES ? null : outcome;
     }
 
     private void sendPartialOutput(ByteBuf bytes, Runnable onSent) {
@@ -593,6 +627,9 @@ final class StreamTransport implements Transport {
         output.close();
         if (pin != null) {
             pin.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
+        }
+        if (outcomeReference != null) {
+            outcomeReference.completeExceptionally(new SqlException(ErrorCode.QUERY_INTERRUPTED));
         }
         getEventLoop().execute(this::closeConnection);
         departureChecks.completeChecks(Integer.MAX_VALUE, isMoving);

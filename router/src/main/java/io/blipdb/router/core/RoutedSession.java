@@ -8,6 +8,7 @@ import io.blipdb.router.protocol.Fields;
 import io.blipdb.router.protocol.FrameSink;
 import io.blipdb.router.protocol.FrameType;
 import io.blipdb.router.protocol.Progress;
+import io.blipdb.router.protocol.Resumption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -49,6 +50,7 @@ public final class RoutedSession {
     private final ClientInput input = new ClientInput();
     private final SessionImage image = new SessionImage();
     private final RequestAttempts attempts = new RequestAttempts();
+    private final StoredOutcomes storedOutcomes = new StoredOutcomes();
 
     private Phase phase = Phase.UNGREETED;
     private @Nullable LoginRecord login = new LoginRecord();
@@ -74,6 +76,9 @@ public final class RoutedSession {
     private long nextBalancingNanos;
     private long waitStartNanos;
     private boolean isAwaitingFence;
+
+    /** Whether the node of {@code stream} has sent RESUMED. */
+    private boolean isTakeoverConfirmed;
 
     /** Whether {@code stream} was told that unread output delays the next request. */
     private boolean isStallReported;
@@ -161,10 +166,8 @@ public final class RoutedSession {
                 }
                 continueExchange(Demand.PAYLOAD);
             }
-            case PIN -> {
-                pinRequest();
-                source.sendFrame(FrameType.PINNED);
-            }
+            case PIN -> answerPin(source, ByteBufUtil.getBytes(body));
+            case RESUMED -> isTakeoverConfirmed = true;
             case LOST -> onStreamLost(source);
             case CLOSE -> {
                 if (!tryRepeatRefusedLogin(source, body)) {
@@ -229,7 +232,8 @@ public final class RoutedSession {
         if (outcome != null && outcome.requestIndex() == responseCount) {
             router.countEvent(RouterCounter.RECOVERED_COMMITS);
             endProbe();
-            applyProgress(outcome.progress(), Unpooled.wrappedBuffer(outcome.output()));
+            CommitOutcome resolved = storedOutcomes.resolveReference(outcome);
+            applyProgress(resolved.progress(), Unpooled.wrappedBuffer(resolved.output()));
         }
         attachOrWait();
         forwardInput();
@@ -354,6 +358,8 @@ public final class RoutedSession {
     private void attachStream(Stream opened, boolean isProbe) {
         stream = opened;
         responseCount = 0;
+        isTakeoverConfirmed = false;
+        storedOutcomes.clear();
         uncreditedBytes = 0;
         isStallReported = false;
         if (login != null) {
@@ -367,10 +373,18 @@ public final class RoutedSession {
             opened.sendFrame(FrameType.PROMOTE);
             sendRequest(opened);
         } else {
-            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+            sendResumption(opened, false);
             sendAnsweredBegin(opened);
             sendRequest(opened);
         }
+    }
+
+    private void sendResumption(Stream target, boolean isProbe) {
+        Resumption resumption = image.createResumption(isProbe);
+        target.sendFrame(FrameType.RESUME, body -> {
+            resumption.writeTo(body);
+            body.writeBoolean(true);
+        });
     }
 
     private @Nullable NodeChannel chooseChannel() {
@@ -518,6 +532,7 @@ public final class RoutedSession {
 
     private void applyProgress(Progress progress, ByteBuf output) {
         image.applyProgress(progress, request);
+        storedOutcomes.clear();
         answeredBegin = null;
         lagToleranceNanos = 0;
         hasProbed = false;
@@ -559,6 +574,19 @@ public final class RoutedSession {
         forwardInput();
     }
 
+    private void answerPin(Stream source, byte[] outcome) {
+        if (outcome.length > 0
+                && phase == Phase.REPEATABLE
+                && storedOutcomes.getSizeBytes() + outcome.length <= CommitOutcome.MAX_STORED_BYTES
+                && tryChargeMemory(outcome.length)) {
+            byte[] reference = storedOutcomes.addOutcome(outcome);
+            source.sendFrame(FrameType.PINNED, body -> body.writeBytes(reference));
+        } else {
+            pinRequest();
+            source.sendFrame(FrameType.PINNED);
+        }
+    }
+
     private void pinRequest() {
         phase = Phase.PINNED;
         endProbe();
@@ -591,8 +619,9 @@ public final class RoutedSession {
 
     /** Returns whether the open transaction stays on the failing {@code channel} unless a probe matches. */
     private boolean canWaitFor(NodeChannel channel) {
-        // Until its first response, this node may not have taken over the locks, which expire on the previous one.
-        boolean mustLeave = channel.isBlipExceeded() || (responseCount == 0 && channel.isTakeoverOverdue());
+        // Locks that this node has not taken over expire on the previous one.
+        boolean mayLackLocks = responseCount == 0 && !isTakeoverConfirmed;
+        boolean mustLeave = channel.isBlipExceeded() || (mayLackLocks && channel.isTakeoverOverdue());
         return image.canProbe() && (image.canWaitWithoutTimeout() || !mustLeave);
     }
 
@@ -638,7 +667,7 @@ public final class RoutedSession {
         NodeChannel channel = chooseResumptionChannel();
         if (channel != null) {
             probe = channel.openStream(this);
-            probe.sendFrame(FrameType.RESUME, image.createResumption(true)::writeTo);
+            sendResumption(probe, true);
         }
     }
 
@@ -680,7 +709,7 @@ public final class RoutedSession {
         }
         Stream opened = channel.openStream(this);
         if (isResumableAfterClose) {
-            opened.sendFrame(FrameType.RESUME, image.createResumption(false)::writeTo);
+            sendResumption(opened, false);
         }
         closeStream(opened, isResumableAfterClose ? Fields.NO_BYTES : ticket);
     }
@@ -699,13 +728,22 @@ public final class RoutedSession {
         current.channel().closeStream(current, body);
     }
 
+    private boolean tryChargeMemory(int addedBytes) {
+        if (!router.getMemory().chargeSession(chargedBytes, chargedBytes + addedBytes)) {
+            router.getMemory().chargeSession(chargedBytes + addedBytes, chargedBytes);
+            return false;
+        }
+        chargedBytes += addedBytes;
+        return true;
+    }
+
     private void chargeMemory() {
         LoginRecord authentication = findAuthentication();
         long bufferBytes = input.compactBuffer()
                 + client.getPendingBytes()
                 + (request == null ? 0 : request.length)
                 + (authentication == null ? 0 : authentication.getSizeBytes());
-        long sizeBytes = bufferBytes + image.getSizeBytes();
+        long sizeBytes = bufferBytes + image.getSizeBytes() + storedOutcomes.getSizeBytes();
         boolean isWithinLimit = router.getMemory().chargeSession(chargedBytes, sizeBytes);
         chargedBytes = sizeBytes;
         if (isWithinLimit) {

@@ -11,6 +11,9 @@ import io.netty.buffer.Unpooled;
  * @param output everything that the request has answered up to and including the commit
  */
 public record CommitOutcome(int requestIndex, Progress progress, byte[] output) {
+    /** A router stores at most this much for one request; see {@link FrameType#PIN}. */
+    public static final int MAX_STORED_BYTES = 2 << 20;
+
     public static CommitOutcome decode(byte[] bytes) {
         ByteBuf source = Unpooled.wrappedBuffer(bytes);
         return new CommitOutcome(source.readInt(), Progress.readFrom(source), ByteBufUtil.getBytes(source));

@@ -7,11 +7,14 @@ package io.blipdb.router.protocol;
 public enum FrameType {
     /** To the node: starts a stream for a client that has not logged in. Its address follows, and any {@link #TICKET}. */
     OPEN,
-    /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. */
+    /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. A further byte asks for {@link #RESUMED}. */
     RESUME,
     /** To the node: bytes of the client. Only what the node has asked for is sent, so it needs no credit. */
     INPUT,
-    /** To the node: the session stays until its request ends. */
+    /**
+     * To the node: the session stays until its request ends. With a body, the router has stored the outcome of the {@link #PIN}
+     * instead, and the commit carries that body in its place.
+     */
     PINNED,
     /**
      * To the node: the client has taken this many bytes of {@link #OUTPUT}. A stall adds whether unread
@@ -53,7 +56,10 @@ public enum FrameType {
     READ_FILE,
     /** To the router: the client starts TLS, and then sends one more payload. */
     START_TLS,
-    /** To the router: the request is about to have an effect that no fence covers, and waits for {@link #PINNED}. */
+    /**
+     * To the router: the request is about to have an effect that no fence covers, and waits for {@link #PINNED}. If that is a
+     * commit whose {@link CommitOutcome} is too large for its writeset, the outcome follows. Release 0.4.0 ignores it.
+     */
     PIN,
     /** To the router: the node has dropped the stream without an answer. A commit may still be in flight. */
     LOST,
@@ -76,5 +82,7 @@ public enum FrameType {
      * To the node, after {@link Progress#ALLOWS_EARLY_BEGIN}: the packet of a BEGIN that the router has answered. It gets no
      * response, and counts as a part of the next request, which may follow at once.
      */
-    ANSWERED_BEGIN
+    ANSWERED_BEGIN,
+    /** To the router, if its {@link #RESUME} has asked for that: this node has taken over the locks of the open transaction. */
+    RESUMED
 }

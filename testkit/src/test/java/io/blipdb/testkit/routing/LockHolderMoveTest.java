@@ -138,6 +138,27 @@ class LockHolderMoveTest {
         assertThat(otherRouter.awaitResponse(wait).errorNumber()).isZero();
     }
 
+    /** The transaction has had no response from its second node. A crash causes no probe, unlike a pause. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleHolderWhoseReplayDiffersOutlastsTheRetransmissionDelayAfterAMove(boolean isCrash) {
+        beginTransaction(LOCK_QUERY, PLAIN_QUERY);
+        if (isCrash) {
+            cluster.getNodes().getNode(nodeId).kill();
+            cluster.runFor(BLIP_DURATION);
+        } else {
+            router.pauseNode(nodeId, BLIP_DURATION);
+        }
+        router.executeRequest(other, INSERT_STATEMENT);
+        assertThat(router.getFailoverMoveCount()).isPositive();
+
+        Runnable resume = router.stallChannels();
+        cluster.runFor(Duration.ofSeconds(13));
+        resume.run();
+
+        assertLockLastsUntilCommit();
+    }
+
     @Test
     void holderLeavesAChannelThatStaysSilentAfterAReconnection() {
         beginTransaction(LOCK_QUERY, PLAIN_QUERY);

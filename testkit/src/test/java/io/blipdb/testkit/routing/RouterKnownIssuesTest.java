@@ -117,7 +117,6 @@ class RouterKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "large_outcome_closes_routed_writer", message = "the error of the insert.*but was: -1")
     void insertWithManyWarningsOutlivesTheCrashOfItsNode() {
         assertInsertOutlivesCrash(200);
     }

@@ -68,7 +68,7 @@ final class SimulatedClient implements ClientLink {
         router.getThread().execute(() -> session = router.getCore().acceptClient(this));
     }
 
-    /** A statement to prepare must have neither parameters nor columns. */
+    /** A statement to prepare must have no columns. */
     void sendCommand(int command, byte[] argument, Consumer<Response> handler) {
         responseHandler = handler;
         sequenceId = 0;
@@ -147,6 +147,12 @@ final class SimulatedClient implements ClientLink {
         } else if (expected == Expected.RESULT && header == EOF_HEADER) {
             authenticationSwitchListener.run();
             sendPayload(Unpooled.EMPTY_BUFFER);
+        } else if (isPreparing && header != EOF_HEADER && (header != 0 || hasParameters(payload))) {
+            expected = Expected.COLUMN;
+        } else if (isPreparing && expected == Expected.COLUMN) {
+            successCount++;
+            expected = Expected.RESULT;
+            finishResponse(0, "");
         } else if (expected == Expected.RESULT && header != 0) {
             expected = Expected.COLUMN;
         } else if (expected == Expected.COLUMN) {
@@ -167,6 +173,11 @@ final class SimulatedClient implements ClientLink {
                 finishResponse(0, "");
             }
         }
+    }
+
+    /** The count follows the statement id and the column count in the response to COM_STMT_PREPARE. */
+    private static boolean hasParameters(ByteBuf payload) {
+        return payload.getUnsignedShortLE(payload.readerIndex() + Integer.BYTES + Short.BYTES) > 0;
     }
 
     private static void skipLengthEncodedInteger(ByteBuf payload) {

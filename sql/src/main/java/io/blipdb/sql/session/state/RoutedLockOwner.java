@@ -141,7 +141,7 @@ public final class RoutedLockOwner {
         return probe.getStatementControl().beginStatement().whenComplete((_, _) -> probe.close());
     }
 
-    boolean isTakeoverPending() {
+    public boolean isTakeoverPending() {
         return isTakeoverPending;
     }
 
