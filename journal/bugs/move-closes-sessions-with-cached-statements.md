@@ -12,6 +12,4 @@
 
 **Test.** `RouterProcessFaultTest.sessionOutlivesAPauseWhileTheOtherNodesHaveNoRoomForItsStatements`.
 
-**Cost.** Until those sessions leave, queries have less memory. A session is still closed if the second pool or all client memory is full.
-
-What remains is the [known issue](../../docs/known-issues.md) `move_closes_session_beyond_statement_pool`.
+**Cost.** Until those sessions leave, queries have less memory. What fits in neither pool [stays with the router](move-closes-session-beyond-statement-pool.md).

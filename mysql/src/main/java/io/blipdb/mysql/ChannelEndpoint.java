@@ -243,13 +243,13 @@ final class ChannelEndpoint implements FrameListener {
         }
     }
 
-    private void resumeSession(int streamId, Resumption resumption, boolean confirmsTakeover) {
+    private void resumeSession(int streamId, Resumption resumption, boolean acceptsNewerFrames) {
         ResumedSession resumed = ResumedSession.verify(resumption, getSigner());
         if (resumed == null) {
             sink.sendFrame(FrameType.CLOSE, streamId);
         } else {
             RoutedSettings settings = resumed.settings();
-            addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed, confirmsTakeover);
+            addStream(streamId, settings.address(), settings.connectionId()).resumeSession(resumed, acceptsNewerFrames);
         }
     }
 

@@ -101,6 +101,9 @@ final class CommandDispatcher {
                 return;
             }
         }
+        if (statements.hasUnloadedHandles() && tryLoadStatement(payload)) {
+            return;
+        }
         int offset = resumeOffset;
         if (resumeSequenceId != NO_CONTINUATION) {
             output.getPackets().setSequenceId(resumeSequenceId);
@@ -243,6 +246,27 @@ final class CommandDispatcher {
             case COM_BINLOG_DUMP, COM_BINLOG_DUMP_GTID, COM_REGISTER_REPLICA, COM_STATISTICS -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether {@code payload} names a statement that only the router holds, and is dispatched once that has arrived. */
+    private boolean tryLoadStatement(byte[] payload) {
+        if (payload.length <= Integer.BYTES) {
+            return false;
+        }
+        PayloadReader reader = new PayloadReader(payload);
+        boolean needsStatement = switch (reader.readByte()) {
+            case COM_STMT_EXECUTE, COM_STMT_SEND_LONG_DATA, COM_STMT_RESET, COM_STMT_FETCH -> true;
+            default -> false;
+        };
+        int id = readStatementId(reader);
+        CompletableFuture<byte[]> state = needsStatement ? statements.requestUnloadedState(id) : null;
+        if (state != null) {
+            state.thenRun(output.guardTask(() -> {
+                statements.loadHandle(id, state.join(), session);
+                dispatchCommand(payload);
+            }));
+        }
+        return state != null;
     }
 
     private boolean releasesNamedLocks(byte[] payload) {

@@ -149,7 +149,7 @@ final class SessionResumer {
     private void finishResumption(Result result) {
         for (StateEntry entry : resumed.resumption().state()) {
             if (entry.key() >= 0) {
-                statements.restoreHandle((int) entry.key(), entry.value(), session);
+                statements.restoreHandleIfFitting((int) entry.key(), entry.value(), session);
             }
         }
         RoutedStatus status = decodeStatus();

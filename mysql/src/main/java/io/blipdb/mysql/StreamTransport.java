@@ -68,6 +68,7 @@ final class StreamTransport implements Transport {
     /** The router's answer to a large outcome: the reference to its copy, or no bytes if it has pinned the session. */
     private @Nullable CompletableFuture<byte[]> outcomeReference;
 
+    private @Nullable CompletableFuture<byte[]> requestedStatement;
     private int responseCount;
     private boolean hasSentOutput;
     private boolean isPromotable;
@@ -140,8 +141,11 @@ final class StreamTransport implements Transport {
         sendTicket(new Challenge(connection.getAuthenticator().getHandshake().nonce()), steps);
     }
 
-    void resumeSession(ResumedSession resumed, boolean confirmsTakeover) {
-        this.confirmsTakeover = confirmsTakeover;
+    void resumeSession(ResumedSession resumed, boolean acceptsNewerFrames) {
+        confirmsTakeover = acceptsNewerFrames;
+        if (acceptsNewerFrames) {
+            connection.getDispatcher().getStatements().setStateLoader(this::requestStatement);
+        }
         session.getMigration().setResuming(true);
         session.getMigration().getKillHistory().restoreRequestIds(RoutedKillHistory.decodeRequestIds(resumed));
         endpoint.getLoop().addConnection(connection);
@@ -166,6 +170,7 @@ final class StreamTransport implements Transport {
                 connection.setPreview(ByteBufUtil.getBytes(body));
             }
             case PINNED -> receivePinAnswer(ByteBufUtil.getBytes(body));
+            case STATEMENT -> receiveStatement(ByteBufUtil.getBytes(body));
             case CREDIT -> {
                 output.addCredit(body.readInt());
                 if (body.isReadable()) {
@@ -329,6 +334,7 @@ final class StreamTransport implements Transport {
         }
         wasMovable = exporter.isMovable();
         Progress progress = exporter.finishRequest(isRefused);
+        connection.getDispatcher().getStatements().unloadHandlesBeyondLimit();
         session.getMigration().recordResponse(() -> isEnded || endpoint.isFenced(id));
         frequentObjects = session.listFrequentObjects();
         expectsAutocommit = session.getState().getTransaction().isAutocommitted();
@@ -471,6 +477,24 @@ final class StreamTransport implements Transport {
         }
         if (answer != null) {
             answer.complete(reference);
+        }
+    }
+
+    private CompletableFuture<byte[]> requestStatement(int statementId) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        requestedStatement = answer;
+        output.sendFrame(FrameType.STATEMENT, body -> body.writeInt(statementId));
+        return answer;
+    }
+
+    private void receiveStatement(byte[] state) {
+        CompletableFuture<byte[]> answer = requestedStatement;
+        checkArgument(answer != null, "a router sent an unrequested statement for stream %s", id);
+        requestedStatement = null;
+        if (state.length == 0) {
+            close();
+        } else {
+            answer.complete(state);
         }
     }
 

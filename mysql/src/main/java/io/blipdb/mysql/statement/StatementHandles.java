@@ -13,9 +13,12 @@ import io.blipdb.sql.session.plan.PreparedStatement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements of one connection, by id. */
@@ -30,6 +33,15 @@ public final class StatementHandles {
 
     private boolean tracksChanges;
 
+    /** Asks the router for the state of a handle. Without it, a handle that does not fit in the memory cannot be restored. */
+    private @Nullable IntFunction<CompletableFuture<byte[]>> stateLoader;
+
+    /** The handles that only the router holds. */
+    private final Set<Integer> unloadedIds = new HashSet<>();
+
+    /** The handles that were loaded for a request although they did not fit. */
+    private final Set<Integer> idsBeyondLimit = new HashSet<>();
+
     /** Returns the id of the new handle. */
     public int addStatement(PreparedStatement statement) {
         putHandle(++lastId, statement);
@@ -38,10 +50,50 @@ public final class StatementHandles {
 
     /** Recreates the handle whose {@link StatementHandle#exportState} was {@code state}. */
     public void restoreHandle(int id, byte[] state, Session session) {
-        closeHandle(id);
-        ByteBuf source = Unpooled.wrappedBuffer(state);
-        putHandle(id, session.restorePreparedStatement(Fields.readArray(source)))
-                .restoreState(Fields.readArray(source), state);
+        if (!tryRestoreHandle(id, state, session)) {
+            putRestoredHandle(id, state, session, true);
+            idsBeyondLimit.add(id);
+        }
+    }
+
+    /** Like {@link #restoreHandle}, but leaves a handle that does not fit in the memory to the router. */
+    public void restoreHandleIfFitting(int id, byte[] state, Session session) {
+        if (!tryRestoreHandle(id, state, session)) {
+            unloadedIds.add(id);
+        }
+    }
+
+    public void setStateLoader(IntFunction<CompletableFuture<byte[]>> loader) {
+        stateLoader = loader;
+    }
+
+    public boolean hasUnloadedHandles() {
+        return !unloadedIds.isEmpty();
+    }
+
+    /** Returns the argument of {@link #loadHandle}, or null unless only the router holds the handle with {@code id}. */
+    public @Nullable CompletableFuture<byte[]> requestUnloadedState(int id) {
+        return unloadedIds.contains(id) ? requireNonNull(stateLoader).apply(id) : null;
+    }
+
+    /** Like {@link #restoreHandle}, but no change for the router, whose {@code state} it is. */
+    public void loadHandle(int id, byte[] state, Session session) {
+        restoreHandle(id, state, session);
+        requireNonNull(changedIds).remove(id);
+    }
+
+    /** Follows each response. A handle stays while the router lacks some of its state. */
+    public void unloadHandlesBeyondLimit() {
+        if (idsBeyondLimit.isEmpty()) {
+            return;
+        }
+        for (int id : List.copyOf(idsBeyondLimit)) {
+            if (!listChangedIds().contains(id) && !handles.get(id).hasUnexportedState()) {
+                handles.remove(id).getStatement().close();
+                idsBeyondLimit.remove(id);
+                unloadedIds.add(id);
+            }
+        }
     }
 
     public int getLastId() {
@@ -125,6 +177,10 @@ public final class StatementHandles {
     }
 
     public void closeHandle(int id) {
+        if (unloadedIds.remove(id)) {
+            markChange(id);
+        }
+        idsBeyondLimit.remove(id);
         StatementHandle handle = handles.remove(id);
         if (handle != null) {
             // A handle that was never exported must not stay listed, or an immovable session would grow without bound.
@@ -138,6 +194,27 @@ public final class StatementHandles {
 
     public void closeAll() {
         List.copyOf(handles.keySet()).forEach(this::closeHandle);
+        List.copyOf(unloadedIds).forEach(this::closeHandle);
+    }
+
+    /** Returns false if the statement does not fit in the memory, or throws error 1461 if there is no {@link #stateLoader}. */
+    private boolean tryRestoreHandle(int id, byte[] state, Session session) {
+        closeHandle(id);
+        try {
+            putRestoredHandle(id, state, session, false);
+            return true;
+        } catch (SqlException error) {
+            if (stateLoader == null || error.getCode() != ErrorCode.MAX_PREPARED_STMT_COUNT_REACHED) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
+    private void putRestoredHandle(int id, byte[] state, Session session, boolean ignoresLimits) {
+        ByteBuf source = Unpooled.wrappedBuffer(state);
+        putHandle(id, session.restorePreparedStatement(Fields.readArray(source), ignoresLimits))
+                .restoreState(Fields.readArray(source), state);
     }
 
     @CanIgnoreReturnValue

@@ -379,8 +379,8 @@ public final class LockManager {
 
     /** Requests {@code locks} up to the first that needs a wait. Below cluster version 6 it also gets the free ones behind that. */
     public CompletableFuture<@Nullable Void> requestAvailablePrefix(LockOwner owner, List<Lock> locks) {
-        boolean stopsAtDenial =
-                sharedTable.readOptimistically(current -> current.getRules().version().isAtLeast(VersionRange.VERSION_6));
+        boolean stopsAtDenial = sharedTable.readOptimistically(
+                current -> current.getRules().version().isAtLeast(VersionRange.VERSION_6));
         return requestAvailableLocks(owner, locks, locks, stopsAtDenial, locks.size(), Long.MAX_VALUE);
     }
 
@@ -393,7 +393,8 @@ public final class LockManager {
         return sendRequest(
                 owner,
                 keys,
-                id -> new LockCommand.TryAcquire(owner.id, id, owner.identity, stopsAtDenial, maxCount, sinceSeqno, locks),
+                id -> new LockCommand.TryAcquire(
+                        owner.id, id, owner.identity, stopsAtDenial, maxCount, sinceSeqno, locks),
                 LockPurpose.PROGRESS,
                 Long.MAX_VALUE);
     }

@@ -61,7 +61,9 @@ class HolderMonitorTest {
         }
 
         assertThat(member.suspectsMember(nowNanos)).as("the member's suspicion").isTrue();
-        assertThat(replica.suspectsMember(nowNanos)).as("the replica's suspicion").isFalse();
+        assertThat(replica.suspectsMember(nowNanos))
+                .as("the replica's suspicion")
+                .isFalse();
         nowNanos += HolderMonitor.TIMEOUT_NANOS;
         assertThat(replica.suspectsMember(nowNanos))
                 .as("the replica's suspicion of a silent member")

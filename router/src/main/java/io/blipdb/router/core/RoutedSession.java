@@ -167,6 +167,10 @@ public final class RoutedSession {
                 continueExchange(Demand.PAYLOAD);
             }
             case PIN -> answerPin(source, ByteBufUtil.getBytes(body));
+            case STATEMENT -> {
+                byte[] statement = image.getStateValue(body.readUnsignedInt());
+                source.sendFrame(FrameType.STATEMENT, answer -> answer.writeBytes(statement));
+            }
             case RESUMED -> isTakeoverConfirmed = true;
             case LOST -> onStreamLost(source);
             case CLOSE -> {

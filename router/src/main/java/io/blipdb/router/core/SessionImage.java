@@ -87,6 +87,12 @@ final class SessionImage {
         return isMovable() && flags == (Progress.MOVABLE | Progress.CLEARS_RECORD | Progress.ALLOWS_EARLY_BEGIN);
     }
 
+    /** Returns no bytes if there is no entry with {@code key}. */
+    byte[] getStateValue(long key) {
+        StateEntry entry = state.get(key);
+        return entry == null ? Fields.NO_BYTES : entry.value();
+    }
+
     long getSizeBytes() {
         return stateBytes + recordBytes + status.length;
     }

@@ -7,7 +7,7 @@ package io.blipdb.router.protocol;
 public enum FrameType {
     /** To the node: starts a stream for a client that has not logged in. Its address follows, and any {@link #TICKET}. */
     OPEN,
-    /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. A further byte asks for {@link #RESUMED}. */
+    /** To the node: starts a stream for a session that ran elsewhere. See {@link Resumption}. A further byte accepts {@link #RESUMED} and {@link #STATEMENT}. */
     RESUME,
     /** To the node: bytes of the client. Only what the node has asked for is sent, so it needs no credit. */
     INPUT,
@@ -83,6 +83,11 @@ public enum FrameType {
      * response, and counts as a part of the next request, which may follow at once.
      */
     ANSWERED_BEGIN,
-    /** To the router, if its {@link #RESUME} has asked for that: this node has taken over the locks of the open transaction. */
-    RESUMED
+    /** To the router, if its {@link #RESUME} accepts that: this node has taken over the locks of the open transaction. */
+    RESUMED,
+    /**
+     * To the router, if its {@link #RESUME} accepts that: the id of a prepared statement that the node has no memory to keep. To
+     * the node: the value of its {@link StateEntry}, or no bytes if the router has discarded that.
+     */
+    STATEMENT
 }

@@ -100,9 +100,9 @@ final class PreparedStatements {
     }
 
     /** The client holds the statement already, so the node's {@code max_prepared_stmt_count} does not apply. */
-    PreparedStatement restoreStatement(PreparedStatement.Definition definition) {
+    PreparedStatement restoreStatement(PreparedStatement.Definition definition, boolean ignoresLimits) {
         SessionMemory chargedMemory = hasCapacityFor(definition.sql(), memory) ? memory : overflowMemory;
-        if (!hasCapacityFor(definition.sql(), chargedMemory)) {
+        if (!ignoresLimits && !hasCapacityFor(definition.sql(), chargedMemory)) {
             throw createCapacityError();
         }
         return openStatement(definition, chargedMemory);

@@ -203,9 +203,9 @@ public final class Session implements SessionSummary, AutoCloseable {
     }
 
     /** Restores a result of {@link PreparedStatement#exportDefinition}. Its first execution plans it. */
-    public PreparedStatement restorePreparedStatement(byte[] definition) {
+    public PreparedStatement restorePreparedStatement(byte[] definition, boolean ignoresLimits) {
         return preparedStatements.restoreStatement(
-                CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class));
+                CatalogCodec.decodeRecord(definition, PreparedStatement.Definition.class), ignoresLimits);
     }
 
     /** Returns the session to its state after login, but keeps the default database. */

@@ -127,7 +127,7 @@ class SessionMoveTest {
         PreparedStatement original = connection.prepare("SELECT \"id\" + ?, HEX(_binary'\uDCFF') h FROM note");
         byte[] definition = original.exportDefinition();
         TestConnection other = database.connect("root", "", null);
-        PreparedStatement restored = other.callSession(session -> session.restorePreparedStatement(definition));
+        PreparedStatement restored = other.callSession(session -> session.restorePreparedStatement(definition, false));
 
         assertThat(restored.getParameterCount()).isOne();
         assertThat(other.executePrepared(restored, 2L).rows()).containsExactly(List.of("3", "FF"));

@@ -11,7 +11,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.server.local.LocalCluster;
 import io.blipdb.server.local.LocalNode;
 import io.blipdb.testkit.fault.LocalRouters;
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -73,9 +72,6 @@ class RouterProcessFaultTest {
 
     /** The statements take 160 MB, which fits the first node, but not the two pools of each of the others. */
     @Test
-    @ExpectedFailure(
-            issue = "move_closes_session_beyond_statement_pool",
-            message = "the sessions.*Communications link failure")
     void sessionsOutliveTheCrashOfANodeWithALargerHeap() throws Exception {
         try (LocalCluster cluster = Operator.createCluster(directory, 3);
                 LocalRouters routers = new LocalRouters(cluster, 1)) {

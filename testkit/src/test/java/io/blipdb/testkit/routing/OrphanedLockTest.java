@@ -126,8 +126,7 @@ class OrphanedLockTest {
         router.executeRequest(holder, LOCK_QUERY);
         String request = "SELECT id FROM shop.seat WHERE id = IF(@@wsrep_node_name = 'node%d', 1, NULL) FOR UPDATE"
                 .formatted(node.getId());
-        CompletableFuture<Response> response =
-                ScriptedRouter.sendCommand(waiter, COM_QUERY, request + suffix);
+        CompletableFuture<Response> response = ScriptedRouter.sendCommand(waiter, COM_QUERY, request + suffix);
         cluster.runFor(Duration.ofMillis(50));
 
         var _ = ProcessFaults.pauseNode(node);
@@ -135,7 +134,9 @@ class OrphanedLockTest {
         router.executeRequest(holder, "COMMIT");
         cluster.runFor(ScriptedRouter.BLIP_DURATION);
 
-        assertThat(router.executeRequest(holder, LOCK_QUERY)).as("the free rows").containsExactly("1");
+        assertThat(router.executeRequest(holder, LOCK_QUERY))
+                .as("the free rows")
+                .containsExactly("1");
     }
 
     /** The stalled store hides the holder's lock from the dry run of the batch, and the denial from its node. */
