@@ -1,6 +1,7 @@
 package io.blipdb.mysql;
 
 import io.blipdb.router.protocol.Fields;
+import io.blipdb.sql.type.Collation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,12 +21,21 @@ record RoutedSettings(long connectionId, InetSocketAddress address, Authenticato
 
     static RoutedSettings decode(byte[] bytes) {
         ByteBuf source = Unpooled.wrappedBuffer(bytes);
+        long connectionId = source.readLong();
+        InetSocketAddress address = Fields.readAddress(source);
+        int capabilityFlags = source.readInt();
+        boolean isEncrypted = source.readBoolean();
+        boolean hasSentKeyRequest = source.readBoolean();
+        byte[] nonce = Fields.readArray(source);
+        byte[] session = Fields.readArray(source);
+        // Release 0.4.0 neither writes nor reads this field.
+        Collation collation =
+                source.isReadable() ? Collation.findById(source.readUnsignedShort()).orElseThrow() : Collation.DEFAULT;
         return new RoutedSettings(
-                source.readLong(),
-                Fields.readAddress(source),
-                new Authenticator.Handshake(
-                        source.readInt(), source.readBoolean(), source.readBoolean(), Fields.readArray(source)),
-                Fields.readArray(source));
+                connectionId,
+                address,
+                new Authenticator.Handshake(capabilityFlags, isEncrypted, hasSentKeyRequest, nonce, collation),
+                session);
     }
 
     byte[] encode() {
@@ -36,6 +46,7 @@ record RoutedSettings(long connectionId, InetSocketAddress address, Authenticato
                 .writeBoolean(handshake.hasSentKeyRequest());
         Fields.writeArray(target, handshake.nonce());
         Fields.writeArray(target, session);
+        target.writeShort(handshake.collation().getId());
         return ByteBufUtil.getBytes(target);
     }
 }

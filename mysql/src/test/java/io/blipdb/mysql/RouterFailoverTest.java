@@ -43,6 +43,10 @@ class RouterFailoverTest {
         CONNECTION_CLOSED
     }
 
+    private static final int COM_QUERY = 0x03;
+    private static final int COM_CHANGE_USER = 0x11;
+    private static final byte LATIN1_COLLATION_ID = 8;
+
     private final StandaloneReplica replica = StandaloneReplica.open(new RowDeltaEvaluator());
     private final Map<String, TestNode> nodes = new LinkedHashMap<>();
     private final Map<String, FaultyLink> links = new LinkedHashMap<>();
@@ -101,6 +105,30 @@ class RouterFailoverTest {
                 .isEqualTo("1 " + reportedId + " once");
         endFaults(fault);
         assertThat(queryText(direct, "SELECT GROUP_CONCAT(id) FROM sale")).isEqualTo(Long.toString(reportedId));
+    }
+
+    @Test
+    void changeOfUserWithoutACollationKeepsThatOfTheLoginAfterAMove() throws Exception {
+        client.close();
+        direct.execute("CREATE USER guest; GRANT ALL ON test.* TO guest");
+        try (RawClient rawClient = new RawClient(router.getPort())) {
+            byte[] login = RawClient.encodeLogin();
+            login[2 * Integer.BYTES] = LATIN1_COLLATION_ID;
+            rawClient.readPayload();
+            rawClient.sendPayload(login);
+            assertThat(rawClient.readErrorNumber()).isZero();
+            startFault(Fault.CONNECTION_CLOSED);
+            rawClient.sendPayload(RawClient.encodeCommand(COM_QUERY, "DO 1"));
+            assertThat(rawClient.readErrorNumber()).isZero();
+
+            rawClient.sendPayload(RawClient.encodeCommand(COM_CHANGE_USER, "guest\0\0test\0"));
+            assertThat(rawClient.readErrorNumber()).isZero();
+            rawClient.sendPayload(
+                    RawClient.encodeCommand(COM_QUERY, "INSERT INTO sale (note) VALUES (@@character_set_client)"));
+            assertThat(rawClient.readErrorNumber()).isZero();
+        }
+
+        assertThat(queryText(direct, "SELECT note FROM sale")).isEqualTo("latin1");
     }
 
     @Test
