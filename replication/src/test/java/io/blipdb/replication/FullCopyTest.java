@@ -194,6 +194,21 @@ class FullCopyTest extends ClusterFixture {
         assertTransferCompleted();
     }
 
+    /** A checkpoint of 400 GB occupies its donor for longer than the joiner's timeout and the donor's idle timeout. */
+    @Test
+    void joinerReceivesAManifestThatTakesEveryDonorMinutes() {
+        cluster.getNode(0).setTransfersPaused(true);
+        cluster.getNode(1).setTransfersPaused(true);
+        cluster.restartNode(JOINER);
+        cluster.advanceTime(Duration.ofMinutes(3));
+        assertThat(cluster.sumCounter("snapshot_bytes_sent")).isZero();
+
+        cluster.getNode(0).setTransfersPaused(false);
+        cluster.getNode(1).setTransfersPaused(false);
+
+        assertTransferCompleted();
+    }
+
     private void restartHalfwayWithoutContactToTheDonor() {
         cluster.restartNode(JOINER);
         waitForHalfOfTheData();

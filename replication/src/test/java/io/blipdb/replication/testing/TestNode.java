@@ -21,6 +21,7 @@ public final class TestNode {
     private final Executor eventLoop;
     private boolean running = true;
     private boolean workersPaused;
+    private boolean transfersPaused;
     private Throwable failure;
 
     TestNode(
@@ -33,7 +34,7 @@ public final class TestNode {
                 executors.get(),
                 executors.get(),
                 executors.get(),
-                executors.get(),
+                scheduler.createExecutor(() -> running && !transfersPaused),
                 scheduler.createExecutor(() -> running && !workersPaused),
                 scheduler,
                 () -> Instant.EPOCH.plusNanos(scheduler.read()),
@@ -57,6 +58,10 @@ public final class TestNode {
 
     public void setWorkersPaused(boolean workersPaused) {
         this.workersPaused = workersPaused;
+    }
+
+    public void setTransfersPaused(boolean transfersPaused) {
+        this.transfersPaused = transfersPaused;
     }
 
     public boolean isRunning() {
