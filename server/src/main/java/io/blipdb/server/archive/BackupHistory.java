@@ -29,6 +29,9 @@ import java.util.Set;
 public record BackupHistory(BackupPosition position) {
     private static final String DIGEST_FILE_NAME = "log-entry.sha256";
 
+    /** The digest is not in the backup's manifest, since earlier releases refuse a manifest with further files. */
+    private static final String CHECKSUM_FILE_NAME = "log-entry.crc32c";
+
     public static BackupHistory readHistory(Path backup, ResumePoint point) throws IOException {
         Path digestFile = backup.resolve(DIGEST_FILE_NAME);
         return new BackupHistory(new BackupPosition(
@@ -42,8 +45,27 @@ public record BackupHistory(BackupPosition position) {
     public static void writeDigest(Path backup, LogEntry entry) {
         Directories.executeUnchecked(() -> {
             DurableFiles.writeFile(backup.resolve(DIGEST_FILE_NAME), computeDigest(entry));
+            DurableFiles.writeFile(backup.resolve(CHECKSUM_FILE_NAME), computeChecksum(backup));
             return backup;
         });
+    }
+
+    /** Throws if the digest of {@code backup} is missing or differs from its checksum. Earlier releases wrote no checksum. */
+    public static void verifyDigest(Path backup) throws IOException {
+        Path checksumFile = backup.resolve(CHECKSUM_FILE_NAME);
+        checkArgument(
+                Files.notExists(checksumFile)
+                        || (Files.exists(backup.resolve(DIGEST_FILE_NAME))
+                                && Files.readString(checksumFile, ISO_8859_1).equals(computeChecksum(backup))),
+                "the backup is damaged: %s does not match %s, so only a restore without an archive is safe",
+                backup.resolve(DIGEST_FILE_NAME),
+                CHECKSUM_FILE_NAME);
+    }
+
+    private static String computeChecksum(Path backup) throws IOException {
+        return Hashing.crc32c()
+                .hashBytes(Files.readAllBytes(backup.resolve(DIGEST_FILE_NAME)))
+                .toString();
     }
 
     /** Throws if the backup belongs to another history than one of {@code archives}. */

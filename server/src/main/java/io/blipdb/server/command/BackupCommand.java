@@ -116,8 +116,9 @@ public final class BackupCommand {
         switch (location) {
             case Directory(Path directory) -> {
                 checkNoS3Options(passphrase, name);
-                System.out.printf(
-                        "The backup %s at seqno %d is intact.%n", directory, Backups.readVerifiedSeqno(directory));
+                long seqno = Backups.readVerifiedSeqno(directory);
+                BackupHistory.verifyDigest(directory);
+                System.out.printf("The backup %s at seqno %d is intact.%n", directory, seqno);
             }
             case S3Prefix prefix -> new S3Backups(passphrase.openCatalog(prefix)).verifyBackup(name);
         }

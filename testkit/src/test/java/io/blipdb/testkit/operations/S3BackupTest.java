@@ -331,6 +331,12 @@ class S3BackupTest {
         runBackup(0, server.getPort(), "create", formatConfigOption(node), backup.toString());
         assertThat(runBackup(0, server.getPort(), "verify", backup.toString())).contains("intact");
 
+        Path digestFile = backup.resolve("log-entry.sha256");
+        String digest = Files.readString(digestFile);
+        Files.writeString(digestFile, "0".repeat(digest.length()));
+        assertThat(runBackup(1, server.getPort(), "verify", backup.toString())).contains("log-entry.sha256 does not match");
+        Files.writeString(digestFile, digest);
+
         Files.writeString(backup.resolve("backup.manifest"), "blipdb-backup 1 seqno 1\n");
 
         assertThat(runBackup(1, server.getPort(), "verify", backup.toString())).contains("the backup is damaged");
