@@ -10,5 +10,6 @@ The JVM's native memory stayed constant, and the peak came after the sixteenth f
 **Test.** `RocksSettingsTest`.
 
 **Cost.** None that was measurable: in five alternating rounds over 3 million short keys and a partitioned index, a read of RocksDB took 6.6 to 8.3 µs of CPU time before, and 6.3 to 8.3 µs after.
+With an unpartitioned index, as in level 0, it took 3.9 to 5.7 and 3.9 to 4.3 µs. The machine was busy.
 
 **Limit.** Not tried: long, compressible prefixes that only a few neighboring keys share. The index still repeats those.
