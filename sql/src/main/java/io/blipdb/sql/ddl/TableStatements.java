@@ -77,12 +77,6 @@ final class TableStatements {
                     ? temporarySource
                     : editor.getOriginalCatalog()
                             .getTable(context.authorizeTable(statement.source(), Privilege.SELECT));
-            if (context.session().isFromMariaDb() && SequenceState.isSequence(source)) {
-                // MariaDB creates a sequence with the default options, and logs no row for it.
-                throw SqlException.unsupported(
-                        "replicating CREATE TABLE ... LIKE of a sequence; skip it, and execute CREATE SEQUENCE %s here"
-                                .formatted(name));
-            }
             Table table = editor.buildTable(
                     TableDraft.copyOf(source, name, context.session().isFromMariaDb()), null);
             if (temporarySource != null) {

@@ -266,14 +266,6 @@ class MariaDbFollowerTest {
     }
 
     @Test
-    void tableLikeASequenceStopsReplication() throws Exception {
-        followScript("CREATE SEQUENCE shop.numbers");
-
-        assertScriptStopsReplication("CREATE TABLE shop.tickets LIKE shop.numbers", "LIKE of a sequence");
-        assertThat(executeSql(followed.getNode(), "SHOW TABLES FROM shop")).containsExactly("numbers", "seat");
-    }
-
-    @Test
     void generatedColumnThatNestsConvertedJsonStopsReplication() throws Exception {
         assertScriptStopsReplication(
                 "CREATE TABLE shop.sale (details JSON, list TEXT AS (JSON_ARRAY(CONVERT(details USING utf8mb4))) STORED)",
