@@ -24,7 +24,8 @@ import java.util.function.Function;
  */
 final class Authenticator {
     /** What the connection phase has established, and COM_CHANGE_USER depends on. */
-    record Handshake(int capabilityFlags, boolean isEncrypted, boolean hasSentKeyRequest, byte[] nonce, Collation collation) {}
+    record Handshake(
+            int capabilityFlags, boolean isEncrypted, boolean hasSentKeyRequest, byte[] nonce, Collation collation) {}
 
     /** utf8mb4_uca1400_ai_ci. The handshake has room only for its low byte, which is 0. */
     private static final int MARIADB_DEFAULT_COLLATION_ID = 2304;
@@ -56,7 +57,8 @@ final class Authenticator {
     }
 
     Handshake getHandshake() {
-        return new Handshake(getCapabilities().flags(), isEncrypted, hasSentKeyRequest, challenge.getNonce(), collation);
+        return new Handshake(
+                getCapabilities().flags(), isEncrypted, hasSentKeyRequest, challenge.getNonce(), collation);
     }
 
     /** Continues a connection that another node has authenticated. */

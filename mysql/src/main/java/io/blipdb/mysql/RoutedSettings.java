@@ -29,8 +29,9 @@ record RoutedSettings(long connectionId, InetSocketAddress address, Authenticato
         byte[] nonce = Fields.readArray(source);
         byte[] session = Fields.readArray(source);
         // Release 0.4.0 neither writes nor reads this field.
-        Collation collation =
-                source.isReadable() ? Collation.findById(source.readUnsignedShort()).orElseThrow() : Collation.DEFAULT;
+        Collation collation = source.isReadable()
+                ? Collation.findById(source.readUnsignedShort()).orElseThrow()
+                : Collation.DEFAULT;
         return new RoutedSettings(
                 connectionId,
                 address,

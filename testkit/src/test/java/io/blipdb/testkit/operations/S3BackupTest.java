@@ -334,7 +334,8 @@ class S3BackupTest {
         Path digestFile = backup.resolve("log-entry.sha256");
         String digest = Files.readString(digestFile);
         Files.writeString(digestFile, "0".repeat(digest.length()));
-        assertThat(runBackup(1, server.getPort(), "verify", backup.toString())).contains("log-entry.sha256 does not match");
+        assertThat(runBackup(1, server.getPort(), "verify", backup.toString()))
+                .contains("log-entry.sha256 does not match");
         Files.writeString(digestFile, digest);
 
         Files.writeString(backup.resolve("backup.manifest"), "blipdb-backup 1 seqno 1\n");
