@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,23 @@ class OpenTransactionCallTest {
 
         cluster.executeStatement(other, "COMMIT");
         assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "nowait_in_function_locks_out_of_order", message = "the lock of the later statement")
+    void readThatDoesNotWaitLocksAfterTheEarlierStatementsOfItsFunction() {
+        cluster.executeStatement(other, """
+                CREATE FUNCTION take_seat() RETURNS INT MODIFIES SQL DATA BEGIN
+                  UPDATE seat SET buyer = 1 WHERE id = 1;
+                  RETURN (SELECT name FROM event WHERE id = 1 FOR UPDATE SKIP LOCKED);
+                END""");
+        cluster.executeScript(other, "BEGIN; " + LOCK_SEAT);
+        cluster.executeStatement(caller, "BEGIN");
+        var _ = cluster.startStatement(caller, "DO take_seat()");
+
+        assertThat(cluster.tryStatement(other, LOCK_EVENT))
+                .as("error from the lock of the later statement")
+                .isZero();
     }
 
     @ParameterizedTest

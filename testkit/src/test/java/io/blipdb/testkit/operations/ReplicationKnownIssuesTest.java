@@ -296,6 +296,27 @@ class ReplicationKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "virtual_uuid_is_null_on_mariadb", message = "the replica's rows")
+    void virtualUuidOfExistingRowsKeepsItsValueOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                CREATE TABLE ticket (id INT PRIMARY KEY, code CHAR(36));
+                INSERT INTO ticket VALUES (1, 'd9fb0b89-3050-e8be-5a19-1b3dfafe89df');
+                ALTER TABLE ticket ADD token UUID AS (code)""", "SELECT token IS NULL FROM shop.ticket");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "compared_format_overrides_collation_on_mariadb", message = "the replica's rows")
+    void formatThatAViewChoosesByComparisonYieldsToAColumnOnAMariaDbReplica() throws Exception {
+        assertReplicaApplies(Product.MARIADB, """
+                SET NAMES utf8mb4;
+                CREATE TABLE seat (n INT PRIMARY KEY, sold DATE, name VARCHAR(9) COLLATE utf8mb4_bin);
+                INSERT INTO seat VALUES (1, '2027-01-01', 'AB');
+                CREATE SQL SECURITY INVOKER VIEW label AS
+                  SELECT DATE_FORMAT(sold, GREATEST(ELT(n, 'a_', 'aa'), 'ab')) AS name FROM seat""",
+                "SELECT COUNT(*) FROM shop.label JOIN shop.seat USING (name)");
+    }
+
+    @Test
     void castAboveHalfOfMaxAllowedPacketKeepsItsValueOnAMariaDbReplica() throws Exception {
         assertReplicaApplies(Product.MARIADB, """
                 SET NAMES utf8mb3 COLLATE utf8mb3_unicode_ci;
