@@ -144,10 +144,11 @@ record SessionView(Session session, ExecutionContext context, ExecutionControl c
     public long getRowCount() {
         long rowCount = context.getState().getRowCount();
         // In a stored program it derives from rows that no response shows.
-        return session.findCall() != null || context.hasRunPrograms()
+        return context.isInProgram() || session.findCall() != null || context.findPrograms() != null
                 ? rowCount
                 : context.getInputs()
-                        .getFirstValue(new StatementInputs.Source(StatementInputs.Kind.ROW_COUNT), rowCount);
+                        .getValue(
+                                new StatementInputs.Source(StatementInputs.Kind.ROW_COUNT), Long.class, () -> rowCount);
     }
 
     @Override

@@ -85,6 +85,30 @@ class TransactionReplayTest {
         assertThat(getReplayCount()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CALL count_changes()
+            DO call_count_changes()
+            """)
+    void programComputesEachRowCountAgainInAReplay(String statement) {
+        first.execute("""
+                CREATE PROCEDURE count_changes() BEGIN
+                  UPDATE item SET amount = 0 WHERE id = 1;
+                  INSERT INTO note (body) VALUES (ROW_COUNT());
+                  UPDATE item SET amount = 0 WHERE id = 9;
+                  INSERT INTO note (body) VALUES (ROW_COUNT());
+                  UPDATE item SET amount = 1 WHERE id = 2 AND EXISTS (TABLE member);
+                  INSERT INTO note (body) VALUES (ROW_COUNT());
+                END;
+                CREATE FUNCTION call_count_changes() RETURNS INT BEGIN CALL count_changes(); RETURN 0; END""");
+        first.execute("BEGIN; " + statement);
+        assertThat(first.query("SELECT body FROM note ORDER BY id LIMIT 2")).containsExactly("1", "0");
+        addMember();
+        first.execute("COMMIT");
+
+        assertThat(second.query("SELECT body FROM note ORDER BY id")).containsExactly("1", "0", "1");
+    }
+
     @Test
     void failedSnapshotAdvanceReplaysAndContinuesTheStatement() {
         first.execute("BEGIN; SELECT amount > 0 FROM item WHERE id = 1");

@@ -1,8 +1,8 @@
 package io.blipdb.testkit.interleaving;
 
-import io.blipdb.testkit.knownissue.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.blipdb.testkit.knownissue.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;

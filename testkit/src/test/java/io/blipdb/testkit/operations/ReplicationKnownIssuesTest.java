@@ -312,8 +312,7 @@ class ReplicationKnownIssuesTest {
                 CREATE TABLE seat (n INT PRIMARY KEY, sold DATE, name VARCHAR(9) COLLATE utf8mb4_bin);
                 INSERT INTO seat VALUES (1, '2027-01-01', 'AB');
                 CREATE SQL SECURITY INVOKER VIEW label AS
-                  SELECT DATE_FORMAT(sold, GREATEST(ELT(n, 'a_', 'aa'), 'ab')) AS name FROM seat""",
-                "SELECT COUNT(*) FROM shop.label JOIN shop.seat USING (name)");
+                  SELECT DATE_FORMAT(sold, GREATEST(ELT(n, 'a_', 'aa'), 'ab')) AS name FROM seat""", "SELECT COUNT(*) FROM shop.label JOIN shop.seat USING (name)");
     }
 
     @Test
