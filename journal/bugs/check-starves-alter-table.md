@@ -23,6 +23,6 @@ The slow query log shows such restarts of other DDL. That they hit this statemen
 
 Thread dumps of both showed the DDL in the polling loops of `PublicationWait`, `AlterTableStatement` and `DefinitionContext`, or in an attempt. `PublicationWait`, `RowLockWait` and the limit of 0.8 s are those of 0.4.0.
 
-**Open.** A longer attempt [would break](schema-change-is-held-off.md) the documented limit of 1 s on the delay of the table's writers. The check still reports it. Changes of one table now [start in their order](table-lock-waiter-is-passed.md).
+**Open.** A longer attempt [would break](schema-change-is-held-off.md) the documented limit of 1 s on the delay of the table's writers. The check still reports it. Waiting changes of one table now [start in their order](table-lock-waiter-is-passed.md).
 
 **Test.** `TableLockKnownIssuesTest.schemaChangePrecedesLaterTransactions`, an expected failure.

@@ -18,7 +18,7 @@ Stopping the clock only if the *holder's* node is impaired was rejected: the hol
 **Result.** On three members and a replica, five statements with a timeout of 1 s got no error in each of six pauses and cuts of 6 s: of the holder's node, the waiters', a third member and the replica. After a reboot both kinds of lock
 got 1205 after 1.01 s, and a concurrent write succeeded.
 
-**Cost.** During any node's blip, and the 10 s after a crash, these waits do not time out, even if that node is not their cause. A blip is noticed after 0.1 to 0.5 s, or 1 s for an idle replica, and that much counts.
+**Cost.** During any node's blip, and the 10 s after a crash, these waits do not time out, even if that node is not their cause. A waiter [blocks nobody](ddl-waits-for-failed-waiter.md) in that extra time. A blip is noticed after 0.1 to 0.5 s, or 1 s for an idle replica, and that much counts.
 
 **Unchanged.** `innodb_lock_wait_timeout` counts a blip once the request is queued, and `GET_LOCK` counts real time.
 

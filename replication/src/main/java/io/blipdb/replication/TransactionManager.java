@@ -119,6 +119,9 @@ public interface TransactionManager {
     /** Returns the clock of {@code lock_wait_timeout}, which stops during a blip of any node of the view. */
     Ticker getLockWaitTicker();
 
+    /** Returns whether another node of the view has been silent, or has lagged, for 150 ms. That is known only while locks are in use. */
+    boolean hasImpairedNode();
+
     /** Returns at most {@code maxCount} of the cluster's lock waits, as of this node's applied seqno. */
     List<LockWait> listLockWaits(int maxCount);
 

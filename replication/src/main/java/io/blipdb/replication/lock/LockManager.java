@@ -83,6 +83,11 @@ public final class LockManager {
         return waitTicker;
     }
 
+    /** See {@link HolderMonitor#suspectsMember}. */
+    public synchronized boolean hasImpairedNode() {
+        return maintenance.getMonitor().suspectsMember(ticker.read());
+    }
+
     public LockTableReader getTable() {
         return table;
     }

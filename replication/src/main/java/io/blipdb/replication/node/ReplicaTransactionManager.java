@@ -232,6 +232,11 @@ record ReplicaTransactionManager(
     }
 
     @Override
+    public boolean hasImpairedNode() {
+        return services.locks().hasImpairedNode();
+    }
+
+    @Override
     public boolean hasEarlierLockHolder(long ownerId, int attempt) {
         return services.locks().getTable().hasEarlierAttempt(ownerId, attempt);
     }

@@ -3,10 +3,12 @@ package io.blipdb.sql.ddl;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.account.Privilege;
 import io.blipdb.sql.binder.table.OutdatedValues;
 import io.blipdb.sql.binder.table.SessionDependencies;
+import io.blipdb.sql.catalog.Catalog;
 import io.blipdb.sql.catalog.Column;
 import io.blipdb.sql.catalog.ForeignKey;
 import io.blipdb.sql.catalog.QualifiedName;
@@ -16,6 +18,7 @@ import io.blipdb.sql.catalog.TableDefinition;
 import io.blipdb.sql.catalog.ValueSource;
 import io.blipdb.sql.ddl.edit.CatalogEditor;
 import io.blipdb.sql.ddl.edit.LockedRowsException;
+import io.blipdb.sql.ddl.edit.PendingChangeException;
 import io.blipdb.sql.ddl.edit.RowLockWait;
 import io.blipdb.sql.ddl.edit.TableEdits;
 import io.blipdb.sql.ddl.online.RowConverter;
@@ -44,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -118,22 +122,57 @@ final class AlterTableStatement {
         }
     }
 
-    /** Queues with the other statements that lock or change {@code table}. They only poll for a pending change, so this would starve them. */
-    private static <T> T computeEditInTurn(
-            QualifiedName table, DefinitionContext context, Function<CatalogEditor, T> body) {
-        var result = new AtomicReference<T>();
-        context.session().runBeforeNewTableLocks(table, () -> result.set(computeEditAfterRowLocks(context, body)));
-        return Objects.requireNonNull(result.get());
+    /**
+     * {@code body} returns the change that it leaves pending. Table locks only poll for the end of such changes, and would be
+     * starved, so it joins their queue if one is in use. So does any edit that has to wait for a table lock or a pending change.
+     */
+    private static <T> Optional<T> computeEditInTurn(
+            QualifiedName table, DefinitionContext context, Function<CatalogEditor, Optional<T>> body) {
+        Function<CatalogEditor, Optional<T>> bodyWithoutTurn = editor -> {
+            // An earlier waiter may make the statement valid.
+            if (isLockedOrChanging(table, editor.getOriginalCatalog()) && isTableQueueInUse(context)) {
+                throw new PendingChangeException();
+            }
+            Optional<T> change = body.apply(editor);
+            if (change.isPresent() && isTableQueueInUse(context)) {
+                throw new PendingChangeException();
+            }
+            return change;
+        };
+        Runnable restoreDiagnostics = context.session().saveDiagnostics();
+        try {
+            return retryAfterRowLocks(
+                    context,
+                    () -> context.transactions().executeEdit(editor -> context.applyEdit(editor, bodyWithoutTurn)));
+        } catch (PendingChangeException _) {
+            restoreDiagnostics.run();
+            var result = new AtomicReference<Optional<T>>();
+            context.session()
+                    .runBeforeNewTableLocks(
+                            table, () -> result.set(retryAfterRowLocks(context, () -> context.computeEdit(body))));
+            return Objects.requireNonNull(result.get());
+        }
     }
 
-    /** Repeats {@code body} until it gets its table locks. Only the waits count towards the lock wait timeout. */
-    private static <T> T computeEditAfterRowLocks(DefinitionContext context, Function<CatalogEditor, T> body) {
+    private static boolean isLockedOrChanging(QualifiedName name, Catalog catalog) {
+        Table table = catalog.findTable(name);
+        return table != null
+                && (table.getPendingChange() != null
+                        || !catalog.getTableLocks(name).isEmpty());
+    }
+
+    private static boolean isTableQueueInUse(DefinitionContext context) {
+        return context.transactions().manager().getLockHolderIdsByKeyspace().containsKey(Keys.TURN_KEYSPACE_ID);
+    }
+
+    /** Repeats {@code attempt} until it gets its table locks. Only the waits count towards the lock wait timeout. */
+    private static <T> T retryAfterRowLocks(DefinitionContext context, Supplier<T> attempt) {
         Ticker ticker = context.transactions().manager().getLockWaitTicker();
         Duration waitTime = Duration.ZERO;
         while (true) {
             Stopwatch attemptTime = Stopwatch.createStarted(ticker);
             try {
-                return context.computeEdit(body);
+                return attempt.get();
             } catch (LockedRowsException failure) {
                 var wait = new RowLockWait(context.transactions().manager(), failure);
                 waitTime = waitTime.plus(Comparators.min(attemptTime.elapsed(), CatalogEditor.TABLE_LOCK_TIMEOUT));

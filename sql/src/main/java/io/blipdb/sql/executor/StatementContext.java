@@ -149,6 +149,9 @@ public interface StatementContext extends EvaluationContext {
     /** Returns the number of notes and warnings of this execution. */
     long getWarningCount();
 
+    /** Returns an action that discards the notes and warnings that are added after this call. */
+    Runnable saveDiagnostics();
+
     /** Sets the value that LAST_INSERT_ID() has once the statement succeeds. */
     void setGeneratedId(long id);
 

@@ -172,6 +172,11 @@ final class BatchedQueryContext extends PlanContext implements ResultSink {
     }
 
     @Override
+    public Runnable saveDiagnostics() {
+        throw new SessionRequiredException();
+    }
+
+    @Override
     public void runBeforeNewTableLocks(QualifiedName table, Runnable creation) {
         throw new SessionRequiredException();
     }

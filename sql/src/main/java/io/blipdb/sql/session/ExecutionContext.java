@@ -362,6 +362,12 @@ sealed class ExecutionContext extends PlanContext implements CommandContext perm
     }
 
     @Override
+    public Runnable saveDiagnostics() {
+        var contents = state.getDiagnostics().copyContents();
+        return () -> state.getDiagnostics().restoreContents(contents);
+    }
+
+    @Override
     public long getWarningCount() {
         return state.getDiagnostics().getTotalCount();
     }

@@ -153,6 +153,16 @@ final class NestedContext extends ExecutionContext implements ProgramContext {
     }
 
     @Override
+    public Runnable saveDiagnostics() {
+        List<Condition> savedConditions = List.copyOf(conditions);
+        long savedCount = conditionCount;
+        return () -> {
+            conditions = new ArrayList<>(savedConditions);
+            conditionCount = savedCount;
+        };
+    }
+
+    @Override
     public long getWarningCount() {
         return conditionCount;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.blipdb.replication.Keys;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
@@ -13,10 +14,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Later statements do not pass one that waits to lock or alter a table. */
+/** Later statements do not pass one that waits to lock or alter a table, except for DDL that would wait for a failed node. */
 @Timeout(300)
 class TableLockQueueTest {
     private static final String WRITE_LOCK = "LOCK TABLES shop.seat WRITE";
+    private static final String GLOBAL_LOCK = "FLUSH TABLES WITH READ LOCK";
+    private static final int CANT_DROP_FIELD_OR_KEY = 1091;
 
     @AutoClose
     private final SqlCluster cluster = new SqlCluster(1, UnaryOperator.identity(), Duration.ofMinutes(10));
@@ -56,7 +59,7 @@ class TableLockQueueTest {
 
     /** The first statement could lock {@code shop.event} at once, and waits for the other table. */
     @ParameterizedTest
-    @ValueSource(strings = {"FLUSH TABLES WITH READ LOCK", "LOCK TABLES shop.seat READ, shop.event READ"})
+    @ValueSource(strings = {GLOBAL_LOCK, "LOCK TABLES shop.seat READ, shop.event READ"})
     void alterationWaitsBehindAWaitingLock(String sql) {
         cluster.executeStatement(holder, WRITE_LOCK);
         CompletableFuture<Response> lock = startFirstWaiter(sql);
@@ -80,6 +83,56 @@ class TableLockQueueTest {
 
         assertThat(cluster.awaitResult(addition).errorNumber()).isZero();
         assertThat(cluster.awaitResult(removal).errorNumber()).isZero();
+    }
+
+    /** The paused node has the first waiter, a later waiter, or the holder. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 0})
+    void definitionsPassTheWaitersInAPauseOfANode(int pausedNodeId) {
+        cluster.executeStatement(holder, WRITE_LOCK);
+        CompletableFuture<Response> firstLock = startFirstWaiter(GLOBAL_LOCK);
+        CompletableFuture<Response> secondLock = startWaiter(second, GLOBAL_LOCK, 1);
+        SimulatedConnection definer = cluster.openConnection((pausedNodeId + 1) % 3);
+        CompletableFuture<Response> earlierAlteration = startWaiter(definer, "ALTER TABLE shop.event ADD KEY (id)", 2);
+
+        Runnable resume = cluster.pauseNode(pausedNodeId);
+
+        assertThat(cluster.awaitResult(earlierAlteration).errorNumber()).isZero();
+        cluster.executeScript(definer, """
+                ALTER TABLE shop.event ADD COLUMN name INT, ADD KEY (name);
+                CREATE TABLE shop.copy AS SELECT id FROM shop.event""");
+        resume.run();
+        assertThat(List.of(firstLock, secondLock)).noneMatch(CompletableFuture::isDone);
+        cluster.executeStatement(holder, "UNLOCK TABLES");
+        assertThat(cluster.awaitResult(firstLock).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(secondLock).errorNumber()).isZero();
+    }
+
+    @Test
+    void instantOrInvalidAlterationDoesNotQueue() {
+        cluster.executeStatement(holder, WRITE_LOCK);
+        CompletableFuture<Response> lock = startFirstWaiter(GLOBAL_LOCK);
+
+        cluster.executeStatement(second, "ALTER TABLE shop.event ADD name INT");
+
+        assertThat(cluster.tryStatement(second, "ALTER TABLE shop.event DROP missing"))
+                .isEqualTo(CANT_DROP_FIELD_OR_KEY);
+        assertThat(lock).isNotDone();
+    }
+
+    @Test
+    void queuedAlterationAddsItsNoteOnce() {
+        cluster.executeStatement(holder, WRITE_LOCK);
+        CompletableFuture<Response> lock = startFirstWaiter("LOCK TABLES shop.seat READ, shop.event READ");
+        CompletableFuture<Response> alteration =
+                startWaiter(second, "ALTER TABLE shop.event DROP COLUMN IF EXISTS missing, ADD KEY (id)", 1);
+
+        cluster.executeStatement(
+                cluster.openConnection(1), "KILL QUERY " + first.getSession().getId());
+
+        assertThat(cluster.awaitResult(lock).errorNumber()).isNotZero();
+        assertThat(cluster.awaitResult(alteration).errorNumber()).isZero();
+        assertThat(cluster.executeStatement(second, "SHOW WARNINGS").rows()).hasSize(1);
     }
 
     /** Returns once the cluster has {@code waitCount} queued requests. */

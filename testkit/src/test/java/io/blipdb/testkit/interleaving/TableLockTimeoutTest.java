@@ -97,6 +97,26 @@ class TableLockTimeoutTest {
         assertThat(cluster.awaitResult(response).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WRITE_LOCK, GLOBAL_LOCK, "DROP TABLE shop.seat"})
+    void waiterBlocksNobodyWhileABlipExtendsItsTimeout(String sql) {
+        cluster.executeScript(openConnection(2), "BEGIN; " + UPDATE);
+        Runnable resume = cluster.pauseNode(2);
+        CompletableFuture<Response> response = locker.submitStatement(sql);
+        cluster.runInRealTime(this::hasLockWait, MAX_BLIP_DURATION);
+
+        assertThat(cluster.waitInRealTime(() -> !hasLockWait())).isTrue();
+        cluster.runInRealTime(this::hasLockWait, BLIP_DURATION);
+        assertThat(hasLockWait()).as("a new request of the waiter").isFalse();
+        cluster.executeScript(openConnection(1), """
+                UPDATE shop.seat SET price = 80 WHERE id = 0;
+                CREATE TABLE shop.event (id INT PRIMARY KEY)""");
+
+        assertThat(response).isNotDone();
+        resume.run();
+        assertThat(cluster.awaitResult(response).errorNumber()).isEqualTo(LOCK_WAIT_TIMEOUT);
+    }
+
     /** The wait for the previous process would outlast that of {@link SqlCluster#awaitResult}. */
     @ParameterizedTest
     @ValueSource(strings = {WRITE_LOCK, GLOBAL_LOCK})
@@ -137,6 +157,10 @@ class TableLockTimeoutTest {
                 .toList();
         cluster.runUntil(() -> false, Duration.ofMillis(100));
         return responses;
+    }
+
+    private boolean hasLockWait() {
+        return !cluster.getTransactionManager(0).listLockWaits(1).isEmpty();
     }
 
     private SimulatedConnection openConnection(int nodeId) {

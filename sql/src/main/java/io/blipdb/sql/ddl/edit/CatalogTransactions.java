@@ -3,6 +3,7 @@ package io.blipdb.sql.ddl.edit;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.blipdb.replication.BlockingTransactions;
 import io.blipdb.replication.HeapBudget;
 import io.blipdb.replication.IsolationLevel;
@@ -115,6 +116,7 @@ public record CatalogTransactions(
 
     private <T> T executeTransaction(Function<CatalogEditor, T> body) {
         Duration remainingTime = lockWaitTimeout;
+        Stopwatch realTime = Stopwatch.createStarted();
         Set<Integer> lockedKeyspaceIds = new HashSet<>();
         for (Duration limit = FIRST_ATTEMPT_TIMEOUT; ; limit = LATER_ATTEMPT_TIMEOUT) {
             Duration timeout = Comparators.min(remainingTime, limit);
@@ -127,11 +129,27 @@ public record CatalogTransactions(
             } catch (TransactionException failure) {
                 throwIfTableLockFailed(failure, lockedKeyspaceIds);
                 remainingTime = remainingTime.minus(Comparators.min(timeout, attemptTime.elapsed()));
-                if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT || remainingTime.isZero()) {
+                if (failure.getReason() != TransactionException.Reason.LOCK_WAIT_TIMEOUT) {
+                    throw failure;
+                }
+                if (realTime.elapsed().compareTo(lockWaitTimeout) >= 0) {
+                    remainingTime = awaitFaultEnd(remainingTime);
+                }
+                if (!remainingTime.isPositive()) {
                     throw failure;
                 }
             }
         }
+    }
+
+    /** An attempt blocks other edits and writers, which a node's fault must not prolong. Returns the rest of {@code timeout}. */
+    private Duration awaitFaultEnd(Duration timeout) {
+        Stopwatch waitTime = Stopwatch.createStarted(manager.getLockWaitTicker());
+        while (waitTime.elapsed().compareTo(timeout) < 0 && manager.hasImpairedNode()) {
+            interruptCheck.run();
+            Uninterruptibles.sleepUninterruptibly(RowLockWait.POLL_INTERVAL);
+        }
+        return timeout.minus(waitTime.elapsed());
     }
 
     /** Adds the keyspaces that {@code body} locks to {@code lockedKeyspaceIds}. */

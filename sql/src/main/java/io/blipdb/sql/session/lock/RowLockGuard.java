@@ -11,6 +11,7 @@ import io.blipdb.sql.catalog.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -37,10 +38,13 @@ final class RowLockGuard {
      * and throws error 1205 after the timeout.
      */
     boolean runAfterRowLocks(List<TableUse> uses, Catalog catalog, BooleanSupplier committer) {
+        if (timer.isExtendedByFault()) {
+            return false;
+        }
         modesByKeyspaceId = chooseLocks(uses, catalog);
         try (Transaction guard = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run)) {
             LockWaitTimer.disableRowLockTimeout(guard);
-            BlockingTransactions.executeStatement(guard, step -> timer.awaitStep(guard, step), _ -> {
+            BlockingTransactions.executeStatement(guard, step -> awaitStep(guard, step), _ -> {
                 if (isGlobal) {
                     guard.lockGlobally();
                 } else {
@@ -80,5 +84,13 @@ final class RowLockGuard {
             }
         }
         return modes;
+    }
+
+    /** Later writers queue behind {@code guard}, so a fault must not keep it queued beyond the timeout. */
+    private void awaitStep(Transaction guard, CompletableFuture<?> step) {
+        if (!timer.tryAwaitStep(guard, step, timer::isExtendedByFault)) {
+            throw new TransactionException(
+                    TransactionException.Reason.LOCK_WAIT_TIMEOUT, "A node's fault prolongs the wait for row locks");
+        }
     }
 }

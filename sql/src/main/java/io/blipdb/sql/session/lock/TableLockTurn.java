@@ -11,20 +11,38 @@ import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionManager;
 import io.blipdb.sql.catalog.TableLock;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Orders the statements that lock, create or alter a table. Each queues for a row lock that stands for its table, and holds that until
  * it ends, so later READ locks cannot starve a WRITE lock. Losing the row lock only loses the order.
  */
 final class TableLockTurn implements AutoCloseable {
+    private final TransactionManager manager;
     private final Transaction transaction;
 
     TableLockTurn(TransactionManager manager) {
+        this.manager = manager;
         transaction = manager.begin(IsolationLevel.READ_COMMITTED, Runnable::run);
     }
 
     /** Throws error 1205 once {@code timer} has expired. */
     void awaitTurn(List<TableUse> uses, LockWaitTimer timer) {
+        timer.awaitStep(transaction, requestTurn(uses, timer));
+    }
+
+    /**
+     * Like {@link #awaitTurn}, but also returns once a node is impaired. Earlier waiters may be on that node or wait for it, and
+     * unlike them DDL does not need it. The request stays queued, so later waiters follow it.
+     */
+    void awaitTurnOrFault(List<TableUse> uses, LockWaitTimer timer) {
+        var _ = timer.tryAwaitStep(
+                transaction,
+                requestTurn(uses, timer),
+                () -> manager.hasImpairedNode() || manager.hasSupersededProcess());
+    }
+
+    private CompletableFuture<?> requestTurn(List<TableUse> uses, LockWaitTimer timer) {
         LockWaitTimer.disableRowLockTimeout(transaction);
         timer.awaitStep(transaction, transaction.getStatementControl().beginStatement());
         for (TableUse use : uses) {
@@ -34,9 +52,7 @@ final class TableLockTurn implements AutoCloseable {
             var _ = transaction.lockRow(
                     key, use.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED, LockWaitPolicy.WAIT);
         }
-        timer.awaitStep(
-                transaction,
-                transaction.getStatementControl().acquireLocksAndValidate().exceptionally(_ -> null));
+        return transaction.getStatementControl().acquireLocksAndValidate().exceptionally(_ -> null);
     }
 
     @Override

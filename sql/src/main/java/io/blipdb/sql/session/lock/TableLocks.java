@@ -178,7 +178,7 @@ public final class TableLocks {
 
     /**
      * Runs {@code definition} while new locks on {@code table}, new global read locks and other such calls for that table
-     * wait. Throws error 1205 if earlier waiters outlast {@code timeout}.
+     * wait. Throws error 1205 if earlier waiters outlast {@code timeout}, but passes them while a node is impaired.
      */
     public void runBeforeNewLocks(
             QualifiedName table, Duration timeout, Consumer<Duration> sleeper, Runnable definition) {
@@ -189,7 +189,7 @@ public final class TableLocks {
         try (var turn = new TableLockTurn(catalogs.manager())) {
             // The waiters in the queue may be waiting for this session's locks.
             if (!hasLocks() && !hasGlobalReadLock()) {
-                turn.awaitTurn(uses, new LockWaitTimer(catalogs.manager(), timeout, sleeper));
+                turn.awaitTurnOrFault(uses, new LockWaitTimer(catalogs.manager(), timeout, sleeper));
             }
             definition.run();
         }
