@@ -76,9 +76,24 @@ final class LockScheduler {
         holder.isInstant = request.isInstant() && !holder.hasLocks();
         acquireEach(
                 holder,
-                capacity.fitRequest(holder, request.locks(), rules.version()),
+                capacity.fitRequest(holder, omitRowsOfBlockedScan(holder, request.locks()), rules.version()),
                 request.releasedLocks(),
                 updateLock);
+    }
+
+    /**
+     * A scan that has to wait for its range takes its rejected rows afterwards. The waiters of a busy range would otherwise fill the
+     * table, and one with those rows would deadlock with a holder that had no room for them. Only version 6 has such rows.
+     */
+    private List<Lock> omitRowsOfBlockedScan(LockHolder holder, List<Lock> locks) {
+        boolean hasScannedRow = false;
+        for (int index = 0; index < locks.size() && !hasScannedRow; index++) {
+            hasScannedRow = locks.get(index).flag() == LockFlag.OPTIONAL;
+        }
+        return hasScannedRow
+                        && locks.stream().anyMatch(lock -> lock.end() != null && rules.hasConflictingHolder(holder.transactionId, lock))
+                ? locks.stream().filter(lock -> lock.flag() != LockFlag.OPTIONAL).toList()
+                : locks;
     }
 
     /** Returns the answer. {@code changedSince} tells whether a commit after a seqno conflicts with an access. */

@@ -274,6 +274,10 @@ final class LockAcquisition {
         pending.insertedRanges = statement.findInsertedRanges();
         LockPlan newPlan = LockPlanner.planLocks(pending, policy, plainReads, settings);
         plan = newPlan;
+        if (!newPlan.scannedRows().isEmpty()) {
+            // The table omits them from a request that has to wait for its range.
+            unorderedRows = List.copyOf(newPlan.scannedRows());
+        }
         PredictedLocks predictedLocks = data.findPredictedLocks();
         if (predictedLocks != null) {
             predictedLocks.recordUse(newPlan);

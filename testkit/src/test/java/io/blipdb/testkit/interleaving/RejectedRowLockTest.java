@@ -1,5 +1,6 @@
 package io.blipdb.testkit.interleaving;
 
+import java.util.List;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +54,48 @@ class RejectedRowLockTest {
         assertError(second, "UPDATE booking SET seat = 7 WHERE id = 3", expectedError);
         assertError(second, "UPDATE booking SET seat = 7 WHERE id = 2", 0);
         assertError(first, "COMMIT", 0);
+    }
+
+    /** Together the requests have more rejected rows than half of the lock table. */
+    @Test
+    void manyScansOfOneRangeTakeTurnsAndThenUpdateARejectedRow() {
+        cluster.executeScript(first, """
+                SET cte_max_recursion_depth = 5000; INSERT INTO booking
+                WITH RECURSIVE ids (id) AS (SELECT 10 UNION ALL SELECT id + 1 FROM ids WHERE id < 3000) SELECT id, 2, 0 FROM ids""");
+        List<SimulatedConnection> buyers = IntStream.range(0, 30)
+                .mapToObj(index -> cluster.openConnection(index % SqlCluster.MEMBER_COUNT))
+                .toList();
+        buyers.forEach(buyer -> cluster.executeScript(buyer, "USE shop; BEGIN"));
+
+        List<CompletableFuture<Integer>> errors = IntStream.range(0, buyers.size())
+                .mapToObj(index -> sellSeat(buyers.get(index), 10 + index)
+                        .thenCompose(error -> error != 0 ? CompletableFuture.completedFuture(error)
+                                : buyers.get(index).submitStatement("BEGIN").thenCompose(_ -> sellSeat(buyers.get(index), 100 + index))))
+                .toList();
+
+        assertThat(errors.stream().map(cluster::awaitResult)).containsOnly(0);
+    }
+
+    private static CompletableFuture<Integer> sellSeat(SimulatedConnection buyer, int id) {
+        CompletableFuture<Integer> error = CompletableFuture.completedFuture(0);
+        for (String sql : List.of(SCAN + "7 FOR UPDATE", "UPDATE booking SET seat = 8 WHERE id = " + id, "COMMIT")) {
+            error = error.thenCompose(previous -> previous != 0
+                    ? CompletableFuture.completedFuture(previous)
+                    : buyer.submitStatement(sql).thenApply(Response::errorNumber));
+        }
+        return error;
+    }
+
+    @Test
+    void scanThatHasWaitedForItsRangeLocksItsRejectedRows() {
+        SimulatedConnection third = cluster.openConnection(2);
+        cluster.executeScript(third, "USE shop; BEGIN");
+        cluster.executeScript(first, "BEGIN; " + SCAN + "7 FOR UPDATE");
+        CompletableFuture<Response> scan = cluster.startStatement(third, SCAN + "7 FOR UPDATE");
+        cluster.executeStatement(first, "ROLLBACK");
+
+        assertThat(cluster.awaitResult(scan).errorNumber()).isZero();
+        assertError(second, "UPDATE booking SET seat = 7 WHERE id = 3", LOCK_WAIT_TIMEOUT);
     }
 
     @Test
