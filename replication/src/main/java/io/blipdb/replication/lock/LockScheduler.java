@@ -91,8 +91,12 @@ final class LockScheduler {
             hasScannedRow = locks.get(index).flag() == LockFlag.OPTIONAL;
         }
         return hasScannedRow
-                        && locks.stream().anyMatch(lock -> lock.end() != null && rules.hasConflictingHolder(holder.transactionId, lock))
-                ? locks.stream().filter(lock -> lock.flag() != LockFlag.OPTIONAL).toList()
+                        && locks.stream()
+                                .anyMatch(lock ->
+                                        lock.end() != null && rules.hasConflictingHolder(holder.transactionId, lock))
+                ? locks.stream()
+                        .filter(lock -> lock.flag() != LockFlag.OPTIONAL)
+                        .toList()
                 : locks;
     }
 

@@ -1,9 +1,9 @@
 package io.blipdb.testkit.interleaving;
 
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -69,8 +69,11 @@ class RejectedRowLockTest {
 
         List<CompletableFuture<Integer>> errors = IntStream.range(0, buyers.size())
                 .mapToObj(index -> sellSeat(buyers.get(index), 10 + index)
-                        .thenCompose(error -> error != 0 ? CompletableFuture.completedFuture(error)
-                                : buyers.get(index).submitStatement("BEGIN").thenCompose(_ -> sellSeat(buyers.get(index), 100 + index))))
+                        .thenCompose(error -> error != 0
+                                ? CompletableFuture.completedFuture(error)
+                                : buyers.get(index)
+                                        .submitStatement("BEGIN")
+                                        .thenCompose(_ -> sellSeat(buyers.get(index), 100 + index))))
                 .toList();
 
         assertThat(errors.stream().map(cluster::awaitResult)).containsOnly(0);
