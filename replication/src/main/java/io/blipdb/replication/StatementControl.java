@@ -150,4 +150,7 @@ public interface StatementControl {
      * statement has locked or written there.
      */
     void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds);
+
+    /** Like {@link #releaseUnconfirmedLocks} for a table that is locked for reading. It releases only the locks that exclude a reader. */
+    void releaseUnconfirmedWriteLocks(Collection<Integer> keyspaceIds);
 }

@@ -12,6 +12,7 @@ import io.blipdb.replication.certification.Access;
 import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.lock.Lock;
 import io.blipdb.replication.lock.LockCapacity;
+import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockSets;
 import io.blipdb.replication.lock.RowLockMode;
 import java.util.ArrayList;
@@ -354,16 +355,34 @@ final class StatementLocks {
 
     /** See {@link io.blipdb.replication.StatementControl#releaseUnconfirmedLocks}. */
     void releaseUnconfirmedLocks(Collection<Integer> keyspaceIds) {
-        Predicate<Access> needsLock = access -> access.kind() != AccessKind.READ
-                && access.kind() != AccessKind.SNAPSHOT_READ
-                && keyspaceIds.contains(Keys.getKeyspaceId(access.key()));
-        if (settings.hasLockOwner()
-                && data.getTable().getEarlierAccesses().stream().noneMatch(needsLock)) {
+        if (hasOnlyUnconfirmedLocks(keyspaceIds)) {
             data.getServices().locks().releaseKeyspaceLocks(settings.getLockOwner(), keyspaceIds);
         }
         if (acquisition != null) {
             acquisition.releaseDefinitionLocks();
         }
+    }
+
+    /** See {@link io.blipdb.replication.StatementControl#releaseUnconfirmedWriteLocks}. */
+    void releaseUnconfirmedWriteLocks(Collection<Integer> keyspaceIds) {
+        if (hasOnlyUnconfirmedLocks(keyspaceIds)) {
+            LockManager manager = data.getServices().locks();
+            List<Lock> writeLocks = manager.getTable().listHeldLocks(settings.getLockOwner()).stream()
+                    .filter(lock -> lock.mode() != RowLockMode.SHARED
+                            && lock.mode() != RowLockMode.REFERENCE
+                            && keyspaceIds.contains(Keys.getKeyspaceId(lock.key())))
+                    .toList();
+            manager.releaseUnusedLocks(settings.getLockOwner(), writeLocks);
+        }
+    }
+
+    /** Returns false if an earlier statement has locked or written in {@code keyspaceIds}, or if there is no lock owner. */
+    private boolean hasOnlyUnconfirmedLocks(Collection<Integer> keyspaceIds) {
+        Predicate<Access> needsLock = access -> access.kind() != AccessKind.READ
+                && access.kind() != AccessKind.SNAPSHOT_READ
+                && keyspaceIds.contains(Keys.getKeyspaceId(access.key()));
+        return settings.hasLockOwner()
+                && data.getTable().getEarlierAccesses().stream().noneMatch(needsLock);
     }
 
     private StatementKind getKind() {

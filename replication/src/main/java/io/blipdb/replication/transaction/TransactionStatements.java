@@ -399,6 +399,11 @@ final class TransactionStatements implements StatementControl {
         getData().getStatementLocks().releaseUnconfirmedLocks(keyspaceIds);
     }
 
+    @Override
+    public void releaseUnconfirmedWriteLocks(Collection<Integer> keyspaceIds) {
+        getData().getStatementLocks().releaseUnconfirmedWriteLocks(keyspaceIds);
+    }
+
     TransactionData getData() {
         if (data == null) {
             data = new TransactionData(services, settings, snapshot, isolationLevel);

@@ -5,6 +5,8 @@ import io.blipdb.replication.IsolationLevel;
 import io.blipdb.replication.Transaction;
 import io.blipdb.replication.TransactionException;
 import io.blipdb.sql.catalog.Catalog;
+import io.blipdb.sql.catalog.QualifiedName;
+import io.blipdb.sql.catalog.Table;
 import io.blipdb.sql.error.ErrorCode;
 import io.blipdb.sql.error.SqlException;
 import io.blipdb.sql.session.lock.ExcludingLock;
@@ -48,12 +50,11 @@ final class TableLockWait {
                 if (isReplay) {
                     transaction.getStatementControl().releaseUnconfirmedLocks(List.of());
                 } else if (lock != null) {
+                    releaseLocksInLockedTables(latestCatalog, transaction);
                     lock.releaseUnconfirmedLocks(transaction);
                 }
-                if (lock != null && lock.mayWaitFor(transaction)) {
-                    throw new TransactionException(
-                            TransactionException.Reason.DEADLOCK,
-                            "The transaction holds a row lock in the locked table " + use.table());
+                if (lock != null) {
+                    checkForDeadlock(lock, use.table(), transaction);
                 }
                 throw TableLocks.createWait();
             }
@@ -86,6 +87,38 @@ final class TableLockWait {
             throw new SqlException(ErrorCode.LOCK_WAIT_TIMEOUT);
         }
         return true;
+    }
+
+    /**
+     * The holder of a table lock may need rows in any of its tables, not only in the one for which the statement waits: a trigger,
+     * a routine or a foreign key takes both sessions to further tables.
+     */
+    private void releaseLocksInLockedTables(Catalog catalog, Transaction transaction) {
+        TableLocks locks = session.getTableLocks();
+        // While a release is in flight, holdsLockInKeyspace returns false, so the list precedes the first release.
+        List<Table> tables = catalog.getTables().stream()
+                .filter(table ->
+                        table.listKeyspaceIds().stream().anyMatch(transaction.getLockOwnership()::holdsLockInKeyspace))
+                .toList();
+        for (Table table : tables) {
+            QualifiedName name = table.getQualifiedName();
+            ExcludingLock writeLock = locks.findExcludingLock(catalog, new TableUse(name, false, true));
+            if (writeLock != null) {
+                writeLock.releaseUnconfirmedLocks(transaction);
+                checkForDeadlock(writeLock, name, transaction);
+            } else if (!locks.hasGlobalReadLock()
+                    && locks.findExcludingLock(catalog, new TableUse(name, true, true)) != null) {
+                transaction.getStatementControl().releaseUnconfirmedWriteLocks(table.listKeyspaceIds());
+            }
+        }
+    }
+
+    private static void checkForDeadlock(ExcludingLock lock, QualifiedName table, Transaction transaction) {
+        if (lock.mayWaitFor(transaction)) {
+            throw new TransactionException(
+                    TransactionException.Reason.DEADLOCK,
+                    "The transaction holds a row lock in the locked table " + table);
+        }
     }
 
     /**

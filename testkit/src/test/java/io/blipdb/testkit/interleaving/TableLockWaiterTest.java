@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that queues behind LOCK TABLES is granted its row locks before it learns that the table is locked. */
@@ -57,5 +58,63 @@ class TableLockWaiterTest {
         assertThat(cluster.executeScript(waiter, "COMMIT; SELECT SUM(remaining) FROM stock")
                         .listKeys())
                 .containsExactly(sql.equals(SALE) ? "6" : "12");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            event WRITE | INSERT INTO ticket VALUES (1, 1) | UPDATE event SET sold = sold * 2 | 1
+            event WRITE | CALL sell()                      | UPDATE event SET sold = sold * 2 | 3
+            event READ  | INSERT INTO ticket VALUES (1, 1) | SELECT * FROM event FOR SHARE    | 1
+            """)
+    void waiterKeepsNoLockInAnyLockedTable(String tableLock, String waiterSql, String lockerSql, String expectedSum) {
+        cluster.executeScript(holder, """
+                CREATE DATABASE d;
+                USE d;
+                CREATE TABLE event (id INT PRIMARY KEY, sold INT);
+                CREATE TABLE ticket (id INT PRIMARY KEY, event_id INT, FOREIGN KEY (event_id) REFERENCES event (id));
+                INSERT INTO event VALUES (1, 9)""");
+        assertThat(cluster.tryStatement(holder, """
+                CREATE TRIGGER count_sale AFTER INSERT ON ticket FOR EACH ROW
+                UPDATE event SET sold = sold * 2 + 1 WHERE id = NEW.event_id""")).isZero();
+        assertThat(cluster.tryStatement(holder, """
+                CREATE PROCEDURE sell() BEGIN
+                    START TRANSACTION;
+                    INSERT INTO ticket VALUES (1, 1);
+                    UPDATE event SET sold = sold * 2 + 1 WHERE id = 1;
+                    COMMIT;
+                END""")).isZero();
+        cluster.executeScript(waiter, "USE d");
+        cluster.executeScript(locker, "USE d; SET innodb_lock_wait_timeout = 5");
+        SimulatedConnection nextHolder = cluster.openConnection(2);
+        cluster.executeScript(nextHolder, "USE d; BEGIN");
+        cluster.executeScript(holder, "BEGIN; UPDATE event SET sold = 5 WHERE id = 1");
+        // The first wait of an autocommit statement keeps no lock. Its second request queues behind LOCK TABLES.
+        CompletableFuture<Response> write = waiter.submitStatement(waiterSql);
+        awaitLockWaits(1);
+        CompletableFuture<Response> nextUpdate = nextHolder.submitStatement("UPDATE event SET sold = 0 WHERE id = 1");
+        awaitLockWaits(2);
+        CompletableFuture<Response> lockResponse = locker.submitStatement("LOCK TABLES " + tableLock);
+        awaitLockWaits(3);
+        cluster.executeScript(holder, "COMMIT");
+        assertThat(cluster.awaitResult(nextUpdate).errorNumber()).isZero();
+        awaitLockWaits(2);
+        cluster.executeScript(nextHolder, "COMMIT");
+        assertThat(cluster.awaitResult(lockResponse).errorNumber()).isZero();
+        cluster.runLogRound();
+        assertThat(write).isNotDone();
+
+        cluster.executeScript(locker, lockerSql + "; UNLOCK TABLES");
+
+        assertThat(cluster.awaitResult(write).errorNumber()).isZero();
+        assertThat(cluster.executeScript(waiter, "SELECT SUM(sold) FROM event").listKeys())
+                .containsExactly(expectedSum);
+    }
+
+    private void awaitLockWaits(int waitCount) {
+        assertThat(cluster.waitUntil(() -> cluster.getTransactionManager(0)
+                                .listLockWaits(Integer.MAX_VALUE)
+                                .size()
+                        == waitCount))
+                .isTrue();
     }
 }
