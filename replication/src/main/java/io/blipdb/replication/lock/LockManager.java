@@ -253,6 +253,16 @@ public final class LockManager {
                 timeoutNanos);
     }
 
+    /** Releases and returns the implicit locks of {@code owner}. It keeps those that were made explicit, or are about to be. */
+    public List<Lock> releaseImplicitLocks(LockOwner owner) {
+        if (!owner.hasLockedImplicitly) {
+            return List.of();
+        }
+        List<Lock> locks = implicitLocks.listLocks(owner);
+        implicitLocks.releaseAll(owner);
+        return locks;
+    }
+
     /** Returns whether {@code owner} has an implicit or explicit lock, or a request whose grant may precede its cancellation. */
     public boolean mayHoldAnyLock(LockOwner owner) {
         if (owner.hasSentCommand) {

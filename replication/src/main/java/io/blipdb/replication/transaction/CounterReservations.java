@@ -19,6 +19,7 @@ import io.blipdb.replication.certification.AccessKind;
 import io.blipdb.replication.certification.GuardedDelta;
 import io.blipdb.replication.lock.Escrow;
 import io.blipdb.replication.lock.Lock;
+import io.blipdb.replication.lock.LockFlag;
 import io.blipdb.replication.lock.LockManager;
 import io.blipdb.replication.lock.LockOwner;
 import io.blipdb.replication.lock.LockPurpose;
@@ -290,15 +291,22 @@ final class CounterReservations {
     }
 
     /**
-     * Returns the contended rows that precede the counter of {@code claim} in the order of a request. A single statement requests
-     * its other locks after its reservation, and would deadlock with one that reserves those rows and locks this counter.
+     * Returns the rows that precede the counter of {@code claim} in the order of a request, and are contended or in its table. A single
+     * statement requests its other locks after its reservation, and would deadlock with one that reserves those rows and locks this
+     * counter. The same procedure with other arguments can do so before this node finds those rows contended.
      */
     private List<Lock> listPrecedingLocks(Claim claim) {
         PendingLocks pending = data.getStatementLocks().getPending();
         Lock increment = claim.lock().withEscrow(null);
         List<Lock> locks = List.of();
-        for (Lock lock : concat(pending.readKeys, pending.writtenKeys)) {
-            if (!increment.containsKey(lock.key()) && services.contention().isContended(lock.key())) {
+        List<Lock> keyLocks = concat(pending.readKeys, pending.writtenKeys);
+        boolean hasRoom = settings.hasRoom(keyLocks);
+        for (Lock lock : keyLocks) {
+            if (!increment.containsKey(lock.key())
+                    && (services.contention().isContended(lock.key())
+                            || (lock.keyspaceId() == increment.keyspaceId()
+                                    && lock.flag() != LockFlag.INSERTED
+                                    && hasRoom))) {
                 locks = append(locks, lock);
             }
         }

@@ -81,6 +81,7 @@ final class LockAcquisition {
     private boolean hasRepeatedGapSearch;
     private boolean hasAwaitedParents;
     private boolean hasAwaitedHolders;
+    private boolean hasConfirmedLocks;
     private boolean followsLogRound;
 
     // Of the current execution.
@@ -149,7 +150,9 @@ final class LockAcquisition {
                         return data.getReservations()
                                 .reserveDelta(
                                         pending.reservation,
-                                        listUnconfirmedReads(pending.reservation.lock()),
+                                        concat(
+                                                listUnconfirmedReads(pending.reservation.lock()),
+                                                releaseUnconfirmedImplicitLocks()),
                                         restarts::restartStaleStatement,
                                         this::resume);
                     }
@@ -187,6 +190,16 @@ final class LockAcquisition {
                 : unconfirmedLocks.stream()
                         .filter(Lock.ofKey(counter.key(), RowLockMode.SHARED)::equals)
                         .toList();
+    }
+
+    /**
+     * Releases the implicit locks of a single statement's discarded executions, and returns them for its next request to replace.
+     * While that request waits for one key, a conflict would make the lock on a later key explicit, out of key order.
+     */
+    private List<Lock> releaseUnconfirmedImplicitLocks() {
+        return isSingleStatement() && !isExecuting && !hasConfirmedLocks
+                ? manager.releaseImplicitLocks(owner)
+                : List.of();
     }
 
     private CompletableFuture<@Nullable Void> resume() {
@@ -412,16 +425,17 @@ final class LockAcquisition {
                 LockSets.coverLocks(
                         concat(concat(keys, ranges), manager.getTable().listBlocked(owner, entries))),
                 settings.getPolicy().children());
+        List<Lock> replacedLocks = releaseUnconfirmedImplicitLocks();
         boolean locksReads = currentPlan.excludes() || statement.locksPlainReads();
         if (isFree || !isSingleStatement() || hasAwaitedHolders || locksReads || isExecuting || !restarts.isAllowed()) {
             List<Lock> request = locks.isEmpty() ? locks : LockPlanner.addReferences(locks, pending, settings);
-            return acquireLocks(request, keys, List.of(), LockPurpose.PROGRESS);
+            return acquireLocks(request, keys, replacedLocks, LockPurpose.PROGRESS);
         }
         // Most such statements find nothing to do after the wait, as for a sold seat, and need not take turns.
         hasAwaitedHolders = true;
         followsLogRound = !locks.isEmpty() && !owner.hasSentCommand();
         step = Step.RESTART_ON_LATEST_SNAPSHOT;
-        return acquireLocks(locks, keys, List.of(), LockPurpose.INSTANT);
+        return acquireLocks(locks, keys, replacedLocks, LockPurpose.INSTANT);
     }
 
     /** They follow the exclusive locks, whose holder passes the writers of children that wait for it. */
@@ -495,6 +509,7 @@ final class LockAcquisition {
             statement.releaseSkippedRows();
         }
         unconfirmedLocks = List.of();
+        hasConfirmedLocks = true;
         if (acknowledgesReads) {
             pending.acknowledgeReads();
         }

@@ -105,6 +105,69 @@ class CallLockOrderTest {
         assertThat(countDeadlocks()).as("deadlocks").isZero();
     }
 
+    /** After its wait each call reserves its first counter. Two waits do not make a row contended. */
+    @ParameterizedTest
+    @ValueSource(strings = {"changes + 1", "ABS(changes) + 1"})
+    void callsThatReserveUncontendedCountersInOppositeOrdersHaveNoDeadlock(String secondValue) {
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE d.increment(source INT, target INT) BEGIN START TRANSACTION;
+                UPDATE d.accounts SET changes = changes + 1 WHERE id = source;
+                UPDATE d.accounts SET changes = %s WHERE id = target; COMMIT; END""".formatted(secondValue));
+        SimulatedConnection first = cluster.openConnection(1);
+        SimulatedConnection second = cluster.openConnection(1);
+        cluster.executeScript(administrator, "BEGIN; " + formatChange("1") + "DO 0");
+        cluster.runUntil(() -> false, Duration.ofMillis(50));
+        List<CompletableFuture<Response>> calls = List.of(
+                cluster.startStatement(first, "CALL d.increment(1, 2)"),
+                cluster.startStatement(second, "CALL d.increment(2, 1)"));
+        cluster.runUntil(() -> false, Duration.ofMillis(50));
+
+        cluster.executeStatement(administrator, "ROLLBACK");
+
+        calls.forEach(
+                call -> assertThat(cluster.awaitResult(call).errorNumber()).isZero());
+        assertThat(cluster.executeStatement(administrator, "SELECT changes FROM d.accounts WHERE id <= 2")
+                        .listKeys())
+                .containsExactly("2", "2");
+        assertThat(countDeadlocks()).as("deadlocks").isZero();
+    }
+
+    /**
+     * The call keeps its snapshot while it waits for AUTO_INCREMENT values, locks row 2 implicitly, and is stale. Its next execution
+     * waits for row 1. The update on its node would then make the lock on row 2 explicit.
+     */
+    @Test
+    void restartedCallHoldsNoLaterRowWhileItWaits() {
+        cluster.executeStatement(administrator, "CREATE TABLE d.entries (id INT AUTO_INCREMENT PRIMARY KEY)");
+        cluster.executeStatement(administrator, """
+                CREATE PROCEDURE d.add_entry() BEGIN START TRANSACTION;
+                UPDATE d.accounts SET changes = ABS(changes) + 1 WHERE id = 2;
+                IF (SELECT changes FROM d.accounts WHERE id = 2) > 1 THEN
+                UPDATE d.accounts SET changes = ABS(changes) + 1 WHERE id = 1; END IF;
+                INSERT INTO d.entries VALUES (NULL); COMMIT; END""");
+        SimulatedConnection caller = cluster.openConnection(1);
+        SimulatedConnection updater = cluster.openConnection(1);
+        SimulatedConnection remoteUpdater = cluster.openConnection(2);
+        cluster.executeScript(administrator, "BEGIN; " + formatChange("1") + "DO 0");
+        // After a recent commit of its node, the call executes without a read barrier.
+        cluster.executeStatement(caller, formatChange("3"));
+        Runnable resumeApply = cluster.stallApply(1);
+        CompletableFuture<Response> call = caller.submitStatement("CALL d.add_entry()");
+        cluster.executeStatement(remoteUpdater, formatChange("2"));
+        resumeApply.run();
+        cluster.runUntil(() -> false, Duration.ofMillis(50));
+
+        CompletableFuture<Response> update = cluster.startStatement(updater, formatChange("2"));
+        cluster.executeScript(administrator, formatChange("2") + "COMMIT");
+
+        assertThat(cluster.awaitResult(update).errorNumber()).isZero();
+        assertThat(cluster.awaitResult(call).errorNumber()).isZero();
+        assertThat(cluster.executeStatement(administrator, "SELECT changes FROM d.accounts WHERE id <= 2")
+                        .listKeys())
+                .containsExactly("2", "4");
+        assertThat(countDeadlocks()).as("deadlocks").isZero();
+    }
+
     /** The call yields while its parent is locked. A retry that waited for the parent first would keep its reference. */
     @Test
     void repeatedCallRefersToNoParentBeforeItHasItsOtherRows() {
