@@ -20,6 +20,7 @@ final class LockMaintenance {
     private final LockRequests requests;
     private final TakeoverTimer takeoverTimer;
     private final HolderMonitor monitor;
+    private final RevocationFilter revocationFilter = new RevocationFilter();
 
     /** The transactions that have ended here and keep their locks for a takeover, with the time of their end. */
     private final Map<LockOwner, Long> movingOwners = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ final class LockMaintenance {
             movingOwners.putIfAbsent(owner, takeoverTimer.getTimeNanos());
         }
         takeoverTimer.advanceClock(nowNanos);
+        revocationFilter.recordTick(nowNanos);
         // The sessions of an evicted member cannot move here before this node's cluster version starts.
         monitor.recordProgress(
                 nowNanos, appliedState.getAppliedSeqno(), !table.isEmpty() && appliedState.hasCurrentVersion());
@@ -83,10 +85,10 @@ final class LockMaintenance {
         if (requests.hasPendingMaintenance()) {
             return;
         }
-        if ((hasQueuedOwner || awaitsStatements) && monitor.suspectsMember(nowNanos)) {
-            table.readTable(current -> monitor.listRevocations(current, awaitsStatements, nowNanos))
-                    .forEach(requests::sendMaintenanceCommand);
-        }
+        List<LockCommand> revocations = (hasQueuedOwner || awaitsStatements) && monitor.suspectsMember(nowNanos)
+                ? table.readTable(current -> monitor.listRevocations(current, awaitsStatements, nowNanos))
+                : List.of();
+        revocationFilter.selectDueRevocations(revocations).forEach(requests::sendMaintenanceCommand);
         if (nowNanos - nextOrphanSearchNanos >= 0) {
             nextOrphanSearchNanos = nowNanos + HolderMonitor.TIMEOUT_NANOS;
             // Under load a traversal takes milliseconds, for which the applier would wait.
