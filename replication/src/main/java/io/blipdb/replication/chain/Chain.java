@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The statements of one node that use one grant of the same row locks. They execute one after another, each on the uncommitted
- * writes of those before it. The monitor of the {@link StatementChains} guards all but {@link #pendingValues}, which only the
- * active member uses.
+ * writes of those before it. The monitor of the {@link StatementChains} guards all but {@link #pendingValues} and
+ * {@link #latestValues}, which only the active member uses.
  */
 final class Chain {
     final List<Lock> locks;
@@ -28,6 +28,9 @@ final class Chain {
 
     /** What the writesets of earlier members leave in the keys that they have written or locked. */
     final NavigableMap<RowKey, ExpectedValue> pendingValues = new TreeMap<>();
+
+    /** The results of the latest earlier member. */
+    List<ExpectedValue> latestValues = List.of();
 
     /** Each change of the thread costs a wake-up, so the waiters of one executor follow each other. */
     private final SequencedMap<Executor, Deque<ChainMember>> waitersByExecutor = new LinkedHashMap<>();
@@ -58,6 +61,7 @@ final class Chain {
 
     void addValues(List<ExpectedValue> values) {
         values.forEach(value -> pendingValues.put(new RowKey(value.key()), value));
+        latestValues = values;
     }
 
     void addWaiter(ChainMember member) {

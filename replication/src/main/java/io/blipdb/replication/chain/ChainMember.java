@@ -3,6 +3,7 @@ package io.blipdb.replication.chain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.blipdb.replication.Keys;
 import io.blipdb.replication.RowKey;
 import io.blipdb.replication.certification.ChainHeader;
 import io.blipdb.replication.certification.ChainHeader.ExpectedValue;
@@ -83,6 +84,23 @@ public final class ChainMember {
             usedValues.put(new RowKey(key), value);
         }
         return value;
+    }
+
+    /**
+     * Like {@link #findValue} for the highest generated id. Any transaction may raise {@code key}, so the commit depends on the
+     * predecessor's rows instead. The locked row alone would not do: if the predecessor fails, another transaction may leave
+     * the same value in it, and generate a higher id.
+     */
+    public @Nullable ExpectedValue useMaximum(byte[] key) {
+        ExpectedValue maximum = findValue(key);
+        if (maximum != null) {
+            for (ExpectedValue value : getChain().latestValues) {
+                if (Keys.getKeyspaceId(value.key()) >= Keys.FIRST_USER_KEYSPACE_ID) {
+                    useValue(value.key());
+                }
+            }
+        }
+        return maximum;
     }
 
     public boolean hasValueInRange(byte[] from, byte[] to) {

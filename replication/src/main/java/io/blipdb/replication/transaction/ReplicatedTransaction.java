@@ -222,7 +222,7 @@ public final class ReplicatedTransaction implements Transaction {
     public long getMaximum(byte[] key) {
         byte[] committed = snapshot.readMaximum(key);
         ChainMember member = snapshot.findChainMember();
-        ExpectedValue chained = member == null ? null : member.findValue(key);
+        ExpectedValue chained = member == null ? null : member.useMaximum(key);
         if (chained != null
                 && Arrays.compareUnsigned(chained.value(), committed) > 0
                 && getData().getTable().findWrite(key, getWriteCount()) == null) {
