@@ -264,10 +264,10 @@ public final class StatementChains {
         effects.completions.addCompletion(next.waiter, null);
     }
 
-    /** A chain lasts for at least two commit rounds, since a call that is left over needs as many for its request and commit. */
+    /** A chain lasts for at least three commit rounds, so that it outweighs the two that a call which is left over needs for its request and commit. */
     private boolean isExhausted(Chain chain) {
         return chain.activationCount >= MAX_MEMBER_COUNT
-                || (chain.roundCount >= 2 && ticker.read() - chain.startNanos > MAX_DURATION_NANOS);
+                || (chain.roundCount >= 3 && ticker.read() - chain.startNanos > MAX_DURATION_NANOS);
     }
 
     private boolean isOpen(Chain chain) {
