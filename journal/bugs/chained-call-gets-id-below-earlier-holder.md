@@ -1,6 +1,6 @@
 # A chained call got a lower id than an earlier holder of its row
 
-Found by sampling `ChainedCallTest.callsOfAStarvedNodeShareALockRequest` with random seeds. In 4 of 662 runs the `AUTO_INCREMENT` ids of the bookings did not follow the event's row lock, as MySQL's do: 38, 41, 39, 42, 40, 43.
+Found by sampling `ChainedCallTest.callsOfAStarvedNodeShareALockRequest` with random seeds. In 4 of 660 runs the `AUTO_INCREMENT` ids of the bookings did not follow the event's row lock, as MySQL's do: 38, 41, 39, 42, 40, 43.
 Each unit was sold once. The calls were concurrent, so no documented guarantee was broken. Release 0.4.0 has the same code; it was not run.
 
 ## Cause
@@ -11,7 +11,7 @@ The traces show a failed writeset, and then committed ones of the same chain.
 ## Fix
 
 A call that generates an id above its predecessor's expects all rows of that predecessor, and thus the one with its id.
-Expecting the table's highest id instead would fail the chain after every insert of another transaction.
+Expecting the table's highest id instead would fail the chain after every insert of another transaction. With the needless revocations still in place, all of 741 runs then had the ids in order.
 
 **Test.** `ChainTest.memberThatGeneratesAnIdExpectsTheRowsOfItsPredecessor`.
 

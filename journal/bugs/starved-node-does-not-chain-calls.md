@@ -12,7 +12,7 @@ Found by an independent test (`starved_node_does_not_chain_calls`, `hot_sale_wai
 
 ## Fix
 
-A chain lasts for three commit rounds, if that is later than 20 ms, and counts ticks for a call's timeout. With one round the 30 calls took 6 to 12 requests, too many in 7 of 90 runs. With two and [no needless revocation](starved-node-revokes-locks-of-its-peers.md) they took 4 to 9 in 250 runs, up to three of them for reservations of ids. With three they took 3 to 7 in 670 runs.
+A chain lasts for three commit rounds, if that is later than 20 ms, and counts ticks for a call's timeout. With one round the 30 calls took 6 to 12 requests, too many in 7 of 90 runs. With two and [no needless revocation](starved-node-revokes-locks-of-its-peers.md) they took 4 to 9 in 250 runs, up to three of them for reservations of ids. With three they took 3 to 7 in 763 runs.
 The next chain takes the groups over unchanged. The longest call of that load then took 4.2 s, beside transactions of 1.6 s.
 
 **Tests.** `ChainedCallTest.callsOfAStarvedNodeShareALockRequest`, and `ChainTest`.

@@ -1,6 +1,6 @@
 # Starved nodes revoked each other's chains
 
-Found by sampling `ChainedCallTest.callsOfAStarvedNodeShareALockRequest` with random seeds: 7 of 662 runs took 11 to 17 lock requests, with a limit of 10.
+Found by sampling `ChainedCallTest.callsOfAStarvedNodeShareALockRequest` with random seeds: 7 of 660 runs took 11 to 17 lock requests, with a limit of 10.
 
 ## Cause
 

@@ -48,7 +48,8 @@ class ChainTest {
         chain.addValues(List.of(latestRow, maximum));
         ChainMember member = createMember(Runnable::run);
         chain.addWaiter(member);
-        assertThat(member.useMaximum(createValue(Keys.MAXIMUM_KEYSPACE_ID, 1).key())).isNull();
+        assertThat(member.useMaximum(createValue(Keys.MAXIMUM_KEYSPACE_ID, 1).key()))
+                .isNull();
         assertThat(member.prepareCommit().expectedValues()).isEmpty();
 
         assertThat(member.useMaximum(maximum.key())).isEqualTo(maximum);
