@@ -6,6 +6,9 @@
 
 **Fix.** The table omits the rejected rows of a request whose range another transaction holds. After the grant the statement takes those that are free.
 
-**Cost.** A scan that has waited takes one more round, and only certifies a rejected row that a writer holds at that moment, as 0.4.0 did for all.
+The same test found that half of nine buyers of 12,000 seats got 1213 (`large_scans_of_buyers_deadlock`). A plan above one request kept the locks of a discarded execution while it waited for another row.
+Such a scan now also takes only its result and range in order, and then the free rows.
 
-**Test.** `RejectedRowLockTest.manyScansOfOneRangeTakeTurnsAndThenUpdateARejectedRow` failed before.
+**Cost.** A scan that has waited, or that is so large, takes one more round, and only certifies a rejected row that a writer holds at that moment, as 0.4.0 did for all.
+
+**Test.** `RejectedRowLockTest.manyScansOfOneRangeTakeTurnsAndThenUpdateARejectedRow` and `scansAboveOneRequestTakeTurnsWhateverRoomEachHasFound` failed before.

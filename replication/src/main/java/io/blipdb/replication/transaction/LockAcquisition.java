@@ -333,13 +333,14 @@ final class LockAcquisition {
      */
     private boolean canAwaitScannedRows() {
         List<Lock> rows = pending.listScannedRows(LockWaitPolicy.WAIT);
-        return rows.isEmpty()
-                || isSingleStatement()
-                || !pending.readRanges.stream().allMatch(settings::isHeld)
-                || (!isExecuting
-                        && !unconfirmedLocks.isEmpty()
-                        && LockSets.fitsRequest(
-                                concat(concat(unconfirmedLocks, rows), concat(pending.readKeys, pending.readRanges))));
+        if (rows.isEmpty() || isSingleStatement()) {
+            return true;
+        }
+        // A further execution could not replace the locks of several requests.
+        return LockSets.fitsRequest(
+                        concat(concat(unconfirmedLocks, rows), concat(pending.readKeys, pending.readRanges)))
+                && (!pending.readRanges.stream().allMatch(settings::isHeld)
+                        || (!isExecuting && !unconfirmedLocks.isEmpty()));
     }
 
     /** Takes the scanned rows for which the statement cannot wait, as far as they are free and the table has room. */

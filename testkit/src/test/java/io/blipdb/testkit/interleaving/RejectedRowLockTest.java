@@ -79,6 +79,33 @@ class RejectedRowLockTest {
         assertThat(errors.stream().map(cluster::awaitResult)).containsOnly(0);
     }
 
+    /** The second buyer queues while another scan has half filled the lock table, and the third afterwards. */
+    @Test
+    void scansAboveOneRequestTakeTurnsWhateverRoomEachHasFound() {
+        cluster.executeScript(first, """
+                SET cte_max_recursion_depth = 60000; INSERT INTO booking
+                WITH RECURSIVE ids (id) AS (SELECT 10 UNION ALL SELECT id + 1 FROM ids WHERE id < 52010)
+                SELECT id, IF(id < 12010, 7, 8), (12900 - id) % 12000 FROM ids""");
+        String scan =
+                "SELECT id FROM shop.booking FORCE INDEX (event_id) WHERE event_id = %d AND seat >= 0 ORDER BY seat LIMIT 1 FOR UPDATE";
+        List<SimulatedConnection> buyers = List.of(cluster.openConnection(1), cluster.openConnection(2));
+        buyers.forEach(buyer -> cluster.executeStatement(buyer, "BEGIN"));
+        String soldId = cluster.executeScript(first, "BEGIN; " + scan.formatted(7))
+                .listKeys()
+                .getFirst();
+        cluster.executeScript(second, "BEGIN; " + scan.formatted(8));
+        CompletableFuture<Response> earlier = cluster.startStatement(buyers.getFirst(), scan.formatted(7));
+        cluster.executeStatement(second, "ROLLBACK");
+        CompletableFuture<Response> later = cluster.startStatement(buyers.getLast(), scan.formatted(7));
+        var _ = earlier.thenCompose(_ -> buyers.getFirst().submitStatement("ROLLBACK"));
+        var _ = later.thenCompose(_ -> buyers.getLast().submitStatement("ROLLBACK"));
+
+        cluster.executeScript(first, "UPDATE booking SET seat = -1 WHERE id = " + soldId + "; COMMIT");
+
+        assertThat(List.of(cluster.awaitResult(earlier), cluster.awaitResult(later)))
+                .allMatch(response -> response.errorNumber() == 0);
+    }
+
     private static CompletableFuture<Integer> sellSeat(SimulatedConnection buyer, int id) {
         CompletableFuture<Integer> error = CompletableFuture.completedFuture(0);
         for (String sql : List.of(SCAN + "7 FOR UPDATE", "UPDATE booking SET seat = 8 WHERE id = " + id, "COMMIT")) {

@@ -164,7 +164,6 @@ class FullVolumeTest {
         try (Connection reader = Operator.openConnection(node);
                 Connection writer = Operator.openConnection(node)) {
             executeScript(reader, "BEGIN; SELECT COUNT(*) FROM shop.customer");
-            executeSql(writer, "SET innodb_lock_wait_timeout = 3");
             do {
                 executeSql(writer, delete);
             } while (!executeSql(writer, "SELECT ROW_COUNT()").contains("0") && !isFinished.call());
