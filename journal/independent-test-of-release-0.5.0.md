@@ -47,4 +47,27 @@ The histories had only 300 to 1,000 operations a second, so they did not reach t
 The checker left 31 shards undecided, and made four kinds of report. An illegal order was its own mistake, for a call that was killed before its commit. A 1213 after two crashes and a 1047 for a session that could not move are documented.
 Seven requests of 5 to 11 s on cold nodes were attributed to a lack of CPU, without a control run.
 
-Nobody has yet tried to break the repairs of those three regressions, the casts of logged views, or the new wake-ups of `range_upgrades_stop_cluster`, other than by two of those histories.
+## Near saturation, of programs, and of the migration
+
+| Area | Finds | What held |
+|---|---|---|
+| Histories at 75 to 99% of ten cores, with 1 to 2 ms between nodes | 2, both in the locks of a moved session | 730,000 recorded operations and 1.2 million checked sales through 206 faults. No shard had an illegal order, one was undecided, and all nodes were identical. Pinned threads were observed; pacing and deferred drains only had their conditions. |
+| Stored programs and locks | 6: a regression that sold a seat twice, three that could lose a row or payment, a stale read of a trigger, and `ROW_COUNT()` after a ping | 3,300 sessions with binary statements, replays and moves. 9,016 transactions through 81 pauses lost no wake-up. |
+| The guide, from three loaded Galera nodes, and the upgrade from 0.4.0 | 4: a sequence moved back, a UUID changed on the way back, a copy waited for its own lock, and a graceful stop ended replication | Every step of the guide and the way back, also with kills and pauses. Upgrades of three members with routers, a replica, a standby and an archive had no client error or lost write. One of five members did not finish on four cores. |
+
+| Fixes | Finds | Of those, caused by a fix | What held |
+|---|--:|--:|---|
+| Reads of programs, the order of calls, and promotions | 5 | 2: a call that never ended, and 1213 for `LOAD DATA` | 1,500 guarded sales, about 350 interleavings against MySQL 8.4, and nine promotions |
+| A full member, released snapshots and large statements | 2 | 2, both beside a second member's fault | 36,000 acknowledged inserts, 577 released snapshots and 283 consistent dumps |
+| Rejected rows, inserts, leases and table locks | 5 | 4: a repeated `ROW_COUNT()` that sold a seat twice, two kinds of deadlock among scans, and locks on unrelated rows | 76,910 recorded operations through 31 faults lost no commit. All 362 illegal shards came from that `ROW_COUNT()`. |
+
+One report is unexplained. A routed `CALL` committed once, but its session was closed 10 s into a cut of 14 s, as its node left the primary component. A further 74,295 calls through three such cuts did not repeat it.
+
+| Test | Change | Second reader |
+|---|---|---|
+| `OnlineChangeTest`, `ParentDeletionDuringChangeTest` | They wait for a [start](bugs/member-test-races-with-newcomer-start.md) and for a [log round](bugs/lock-tests-depend-on-setup-timing.md). | As strict |
+| `DiskSpaceTest` | Two of three disks are small, since one such member now leaves. | As strict |
+| `FullVolumeTest` | Any 1114 now fails a deletion. One case kills a node at the snapshot's release, instead of at a refusal. | That case is slightly weaker. The lock wait timeout of 3 s was removed on this reader's advice. |
+| `TableLockTest`, `LockPlannerTest`, `InsertLocksTest`, `ConcurrentWriteTest` | They had relied on inserts without explicit locks. | As strict |
+
+No independent test has tried the repairs of the finds in these fixes, nor the fixes of collations on MariaDB replicas, sequences, UUIDs, moved sessions, the queue of table locks for DDL, the leads, chains or the order of reservations.
