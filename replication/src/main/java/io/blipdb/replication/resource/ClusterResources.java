@@ -130,12 +130,9 @@ public final class ClusterResources {
                         additionAdmission.getAwaitedBytes(),
                         deletionAdmission.getAwaitedBytes()));
         recordReport(group.getLocalMemberId(), report);
-        Map<Integer, ResourceReport> recentReports = getRecentReports();
+        Map<Integer, ResourceReport> recentReports = getRecentReports(MAX_REPORT_AGE_NANOS);
         if (!Member.isLearnerId(group.getLocalMemberId())) {
-            updateIsolation(
-                    FullMemberPolicy.create(group.getLocalMemberId(), report, status, recentReports),
-                    space,
-                    isReceivingCopy);
+            updateIsolation(createPolicy(group.getLocalMemberId(), report, status), space, isReceivingCopy);
         }
         isLocalSpaceAwaited = isIsolated
                 || recentReports.values().stream()
@@ -163,6 +160,14 @@ public final class ClusterResources {
         }
     }
 
+    /** A member outside the primary component stays out during a blip of another, and returns just before an eviction. */
+    private FullMemberPolicy createPolicy(int memberId, ResourceReport report, GroupStatus status) {
+        long maxAgeNanos = report.disk().isPrimary()
+                ? MAX_REPORT_AGE_NANOS
+                : Math.max(MAX_REPORT_AGE_NANOS, group.getEvictionTimeout().toNanos() - MAX_REPORT_AGE_NANOS);
+        return FullMemberPolicy.create(memberId, report, status, getRecentReports(maxAgeNanos));
+    }
+
     private void updateIsolation(FullMemberPolicy policy, DiskSpace space, boolean isReceivingCopy) {
         isCatchingUp &= !group.getStatus().primary();
         if (isIsolated ? !policy.mayReturn(space) : isReceivingCopy || !policy.mustLeave(space, isCatchingUp)) {
@@ -184,11 +189,10 @@ public final class ClusterResources {
         reportNanosByMember.put(senderId, ticker.read());
     }
 
-    private Map<Integer, ResourceReport> getRecentReports() {
+    private Map<Integer, ResourceReport> getRecentReports(long maxAgeNanos) {
         long nowNanos = ticker.read();
         return Maps.filterKeys(
-                reports,
-                memberId -> nowNanos - requireNonNull(reportNanosByMember.get(memberId)) < MAX_REPORT_AGE_NANOS);
+                reports, memberId -> nowNanos - requireNonNull(reportNanosByMember.get(memberId)) < maxAgeNanos);
     }
 
     public void handleReport(int senderId, byte[] payload) {
@@ -256,7 +260,7 @@ public final class ClusterResources {
             remainingIds.remove(disk.memberId());
             if (!status.quorumRule().test(remainingIds)
                     || (disk.report().isVolumeUsedByStore()
-                            && !FullMemberPolicy.create(disk.memberId(), disk.report(), status, getRecentReports())
+                            && !createPolicy(disk.memberId(), disk.report(), status)
                                     .isDiskIgnored())) {
                 return disk.limit();
             }

@@ -1,5 +1,6 @@
 package io.blipdb.replication.resource;
 
+import com.google.common.collect.Maps;
 import io.blipdb.group.GroupStatus;
 import io.blipdb.storage.DiskSpace;
 import java.util.HashMap;
@@ -9,8 +10,9 @@ import java.util.Map;
  * Decides whether the cluster writes on without one member whose disk is too small for the data, and when that member leaves
  * and returns. It leaves by isolating itself, which the others treat like any partition. See {@code journal/disk-space.md}.
  *
- * @param otherReports the recent reports of the other members, by id
- * @param canOthersServe whether those are all other members, and can go on without this one
+ * @param otherReports the recent reports of the other members by id, only of the primary ones if there are any
+ * @param canOthersServe whether the others can go on without this member. That needs all of them while it is in the primary
+ *     component, and a quorum while it is outside
  */
 record FullMemberPolicy(ResourceReport report, Map<Integer, ResourceReport> otherReports, boolean canOthersServe) {
     /** Each other member needs its volume divided by this as headroom. */
@@ -19,26 +21,29 @@ record FullMemberPolicy(ResourceReport report, Map<Integer, ResourceReport> othe
     static FullMemberPolicy create(
             int memberId, ResourceReport report, GroupStatus status, Map<Integer, ResourceReport> recentReports) {
         Map<Integer, ResourceReport> otherReports = new HashMap<>();
-        boolean canOthersServe = true;
+        boolean areAllOthersPrimary = true;
         for (GroupStatus.MemberStatus member : status.listAllMembers()) {
             int otherId = member.member().id();
             if (otherId != memberId) {
                 ResourceReport other = recentReports.get(otherId);
-                canOthersServe &= other != null && canServeWithout(other, report);
+                areAllOthersPrimary &= other != null && other.disk().isPrimary();
                 if (other != null) {
                     otherReports.put(otherId, other);
                 }
             }
         }
-        return new FullMemberPolicy(
-                report, otherReports, canOthersServe && status.quorumRule().test(otherReports.keySet()));
+        Map<Integer, ResourceReport> primaryReports =
+                Maps.filterValues(otherReports, other -> other.disk().isPrimary());
+        boolean canOthersServe = (areAllOthersPrimary || !report.disk().isPrimary())
+                && status.quorumRule().test(primaryReports.keySet())
+                && primaryReports.values().stream().allMatch(other -> canServeWithout(other, report));
+        return new FullMemberPolicy(report, primaryReports.isEmpty() ? otherReports : primaryReports, canOthersServe);
     }
 
     /** Equal disks differ in headroom only by their backlog of compaction, which is no reason to lose a member. */
     private static boolean canServeWithout(ResourceReport other, ResourceReport full) {
         long minHeadroomBytes = other.disk().volumeBytes() / HEADROOM_DIVISOR;
-        return other.disk().isPrimary()
-                && other.headroomBytes() >= minHeadroomBytes
+        return other.headroomBytes() >= minHeadroomBytes
                 && full.disk().volumeBytes() > 0
                 && other.disk().capacityBytes() - full.disk().capacityBytes() >= minHeadroomBytes / 2;
     }
@@ -51,7 +56,11 @@ record FullMemberPolicy(ResourceReport report, Map<Integer, ResourceReport> othe
     /** {@code isCatchingUp} tells whether the member has returned, and is not yet in the primary component again. */
     boolean mustLeave(DiskSpace space, boolean isCatchingUp) {
         boolean isExhausted = space.freeBytes() < space.getMarginBytes() / 2;
-        return (isCatchingUp && isExhausted)
+        // A member that starts on an exhausted volume without a backlog must stay, so that data can be deleted.
+        boolean hasBacklog = !report.disk().isPrimary()
+                && report.isVolumeUsedByStore()
+                && getMissingBytes() > space.getMarginBytes();
+        return (isExhausted && (isCatchingUp || hasBacklog))
                 || (canOthersServe && report.isVolumeUsedByStore() && space.isFull() && (isOutgrown() || isExhausted));
     }
 

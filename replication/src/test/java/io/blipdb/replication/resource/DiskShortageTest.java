@@ -63,10 +63,40 @@ class DiskShortageTest {
     }
 
     @Test
+    void fullMemberStaysOutDuringABlipOfAnother() {
+        advanceSeconds(1);
+        stoppedIds.add(1);
+        for (int second = 0; second < 8; second++) {
+            advanceSeconds(1);
+            assertThat(isolatedIds).containsExactly(0);
+            assertThat(hasDiskSpace()).isTrue();
+        }
+    }
+
+    @Test
+    void startingMemberLeavesBeforeItsBacklogExhaustsItsVolume() {
+        cluster.getNode(0).getGroup().setPrimary(false);
+        stoppedIds.add(1);
+        setLargeStores(2000);
+        spaces[0] = createSpace(SMALL_VOLUME_MIB, SMALL_VOLUME_MIB - 30);
+        advanceSeconds(1);
+        assertThat(isolatedIds).containsExactly(0);
+    }
+
+    @Test
+    void startingMemberWithoutABacklogStaysOnAnExhaustedVolume() {
+        cluster.getNode(0).getGroup().setPrimary(false);
+        stoppedIds.add(1);
+        setLargeStores(SMALL_VOLUME_MIB);
+        spaces[0] = createSpace(SMALL_VOLUME_MIB, SMALL_VOLUME_MIB - 30);
+        assertThatMemberStaysAndWritesFail();
+    }
+
+    @Test
     void fullMemberReturnsAfterASecondFaultOnlyIfItsBacklogFits() {
         advanceSeconds(1);
         stoppedIds.add(1);
-        advanceSeconds(2);
+        advanceSeconds(9);
         assertThat(isolatedIds).isEmpty();
         assertThat(hasDiskSpace()).isFalse();
 
@@ -75,7 +105,7 @@ class DiskShortageTest {
         setLargeStores(2000);
         advanceSeconds(1);
         stoppedIds.add(1);
-        advanceSeconds(2);
+        advanceSeconds(9);
         assertThat(isolatedIds).containsExactly(0);
     }
 
@@ -173,7 +203,7 @@ class DiskShortageTest {
         }
     }
 
-    private static DiskSpace createSpace(long volumeMib, long storeMib) {
+    static DiskSpace createSpace(long volumeMib, long storeMib) {
         return new DiskSpace(volumeMib * MIB, storeMib * MIB, (volumeMib - storeMib) * MIB, 0, DiskSpace.State.AMPLE)
                 .withNextState();
     }
