@@ -57,10 +57,11 @@ record FullMemberPolicy(ResourceReport report, Map<Integer, ResourceReport> othe
     boolean mustLeave(DiskSpace space, boolean isCatchingUp) {
         boolean isExhausted = space.freeBytes() < space.getMarginBytes() / 2;
         // A member that starts on an exhausted volume without a backlog must stay, so that data can be deleted.
-        boolean hasBacklog = !report.disk().isPrimary()
-                && report.isVolumeUsedByStore()
-                && getMissingBytes() > space.getMarginBytes();
-        return (isExhausted && (isCatchingUp || hasBacklog))
+        boolean isBacklogTooLarge = !report.disk().isPrimary()
+                && getMissingBytes() > space.getMarginBytes()
+                && space.freeBytes() - getMissingBytes() < space.getMarginBytes() / 2;
+        return (isCatchingUp && isExhausted)
+                || (isBacklogTooLarge && report.isVolumeUsedByStore() && space.isFull())
                 || (canOthersServe && report.isVolumeUsedByStore() && space.isFull() && (isOutgrown() || isExhausted));
     }
 

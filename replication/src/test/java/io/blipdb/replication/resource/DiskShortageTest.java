@@ -78,7 +78,6 @@ class DiskShortageTest {
         cluster.getNode(0).getGroup().setPrimary(false);
         stoppedIds.add(1);
         setLargeStores(2000);
-        spaces[0] = createSpace(SMALL_VOLUME_MIB, SMALL_VOLUME_MIB - 30);
         advanceSeconds(1);
         assertThat(isolatedIds).containsExactly(0);
     }

@@ -17,13 +17,17 @@ import org.junit.jupiter.api.Test;
 
 /** Five members. Member 0 is full, members 1 to 3 have headroom, and member 4 sends no reports. */
 class FullMemberPolicyTest {
-    private static final long MIB = 1 << 20;
     private static final List<Integer> MEMBER_IDS = List.of(0, 1, 2, 3, 4);
     private static final DiskSpace FULL_SPACE = createSpace(1024, 961);
     private static final DiskSpace AMPLE_SPACE = createSpace(4096, 961);
 
     private final Map<Integer, ResourceReport> reports = new HashMap<>(Map.of(
-            1, createReport(AMPLE_SPACE, true), 2, createReport(AMPLE_SPACE, true), 3, createReport(AMPLE_SPACE, true)));
+            1,
+            createReport(AMPLE_SPACE, true),
+            2,
+            createReport(AMPLE_SPACE, true),
+            3,
+            createReport(AMPLE_SPACE, true)));
 
     @Test
     void primaryMemberStaysAndLimitsWrites() {
@@ -61,13 +65,29 @@ class FullMemberPolicyTest {
                 .map(id -> new MemberStatus(
                         new Member(id, "member", "", 1, "", 1), true, true, 0, 0, VersionRange.SUPPORTED))
                 .toList();
-        var status = new GroupStatus(1, VersionRange.SUPPORTED.newest(), isPrimary, "", new View(1, MEMBER_IDS), 1, 1, 0, 0, 0,
-                false, members, List.of(), memberIds -> memberIds.size() >= 3, List.of(), Set.of());
+        var status = new GroupStatus(
+                1,
+                VersionRange.SUPPORTED.newest(),
+                isPrimary,
+                "",
+                new View(1, MEMBER_IDS),
+                1,
+                1,
+                0,
+                0,
+                0,
+                false,
+                members,
+                List.of(),
+                memberIds -> memberIds.size() >= 3,
+                List.of(),
+                Set.of());
         return FullMemberPolicy.create(0, createReport(FULL_SPACE, isPrimary), status, reports);
     }
 
     private static ResourceReport createReport(DiskSpace space, boolean isPrimary) {
         var disk = new MemberDisk(space.volumeBytes(), space.storeBytes(), space.volumeBytes(), isPrimary, false, 0, 0);
-        return new ResourceReport(Math.max(0, space.getHeadroomBytes()), true, Map.of(), space.getDeletionBytes(), disk);
+        return new ResourceReport(
+                Math.max(0, space.getHeadroomBytes()), true, Map.of(), space.getDeletionBytes(), disk);
     }
 }
