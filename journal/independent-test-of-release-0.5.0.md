@@ -67,6 +67,7 @@ One report is unexplained. A routed `CALL` committed once, but its session was c
 |---|---|---|
 | `OnlineChangeTest`, `ParentDeletionDuringChangeTest` | They wait for a [start](bugs/member-test-races-with-newcomer-start.md) and for a [log round](bugs/lock-tests-depend-on-setup-timing.md). | As strict |
 | `DiskSpaceTest` | Two of three disks are small, since one such member now leaves. | As strict |
+| `DiskShortageTest` | One case waits 9 s instead of 2 s for a full member's return, which now outlasts a blip. | None yet |
 | `FullVolumeTest` | Any 1114 now fails a deletion. One case kills a node at the snapshot's release, instead of at a refusal. | That case is slightly weaker. The lock wait timeout of 3 s was removed on this reader's advice. |
 | `TableLockTest`, `LockPlannerTest`, `InsertLocksTest`, `ConcurrentWriteTest` | They had relied on inserts without explicit locks. | As strict |
 

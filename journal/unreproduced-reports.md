@@ -92,6 +92,9 @@ No untimed test can show these, and a timed one would fail on a busy machine.
 
 ## Seen, and not traced
 
+- A member at the edge of its disk space leaves two to four times before it stays out. Once it rejoined during another's pause, and 27 writes got 1114.
+- A routed `CALL` committed, but its session was closed as its node left the primary component in a cut of 14 s. A further 74,295 calls did not repeat that.
+- Under blips, 7 of 221 transactions with `NOWAIT` that lock in one order beside calls [got 3572](bugs/nowait-in-call-locks-out-of-order.md).
 - In a cluster of releases 0.2.0 and 0.3.0, 54 of 64,715 `KILL`s got 1094, and 7 `SKIP LOCKED` reads were empty after a killed `UPDATE`.
 - One cancellation by Connector/J failed with "Communications link failure" during faults.
 - `BlipTest` with nine nodes had a commit gap of 7 s on b81690cb, at a load average of about 150 on 32 cores. The nodes' logs show stalls of 10 s beyond the injected blip, so CPU starvation is the likely cause.
