@@ -35,3 +35,13 @@ On three starved cores, calls had 3 to 43% less throughput than on 0.4.0 in five
 | With [a monitor for each transaction](blocked-event-loops.md), the last six intervals | 198, 203, 194, 220, 195, 192 | 191, 201, 191, 210, 202, 185 |
 
 So the fixes cost the loops about 3%, and the second row is 2% below the release, which is within the noise. The profiles showed no budget, interruption check, parent lock or audit hook among the methods that grew by 0.7% of the loop or more.
+
+The first method again, after the speed changes and the fixes of locks, leases and disk space. The host withheld less CPU time in each later run, so the medians' difference of 18% is no measured gain.
+
+| | 5dee1c59 | beda7dbe |
+|---|--:|--:|
+| Write transactions a second | 9,671; 12,867; 17,011 | 11,627; 15,244; 18,182 |
+| The nodes' CPU time for each, µs | 961; 746; 568 | 815; 637; 536 |
+| The worst client's write p99, ms | 470; 298; 246 | 370; 276; 225 |
+
+The last pair, on the quietest host, differs by 7%. Stored procedures and hot rows were not measured, nor were the later changes of chains and reservations.
